@@ -941,6 +941,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
 | [3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
 | [3340](bugs/bug-3340-confirmed-by-witnesses-without-room.md) | Wiped devices were confirmed by witnesses that had no room for their revocations | fixed |
+| [3360](bugs/bug-3360-fetched-revocations-take-the-carriers-share.md) | Old revocations that a device fetched left no room for new ones | fixed |
+| [3361](bugs/bug-3361-notices-take-every-short-meeting.md) | A partial device's notices took every short meeting | fixed |
+| [3362](bugs/bug-3362-puppets-push-out-the-oldest.md) | After a wipe, a thief's puppets pushed the oldest revocations out of the offer | fixed |
 | [3380](bugs/bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
 | [3381](bugs/bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bugs/bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
