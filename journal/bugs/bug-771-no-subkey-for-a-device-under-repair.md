@@ -1,6 +1,6 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
-**Found by** a tester of the core. **Partly fixed,** last [by asking](#it-asks-for-earlier-ones).
+**Found by:** a tester of the core.
 
 ## How it showed
 A carrier held one revocation: of a subkey that it had not enrolled, or of a device of which it had no live enrollment. It met a tablet under repair six times. Afterwards the tablet said yes for that key.
@@ -29,16 +29,8 @@ A device under repair now keeps whole revocations in the home, where 224 old one
 
 Old revocations no longer crowd out a new one. A device under repair is still handed only a carrier's latest, in a meeting that is cut and makes no agreement. See [the home](../home.md).
 
-## It asks for earlier ones
+It is still open. `one_under_repair_is_handed_more_than_the_latest_in_some_meetings` is marked.
 
-Such a device cannot tell which revocations it needs, but its second copy and its home tell which it has. So after its own handover it has the carrier name up to 8,192 keys, as a refused carrier does, and asks for 256 of those that it lacks (`meeting/revocations_only/fetching.rs`). The next call goes on from there.
-No message is new, and nothing is stored for it. A carrier of release 0.2.0 names none.
+## An attempt that was undone
 
-To hand over a random part in each call was not built. Nearly all of it would be held already, and would fill the home.
-
-**Tests.** `one_meeting_brings_it_a_revocation_from_behind_thousands_that_it_has`, and `of_those_beyond_the_carriers_share_…`.
-
-**Cost.** Up to five more round trips and 112 KB in such a call, within what a stranger may send, and one reading of the second copy. It refuses only about keys that are revoked.
-
-**What is left.** A carrier's share of the home is an eighth: about 2,300 revocations, and 590 in the tests. Of the next 256 the device keeps the names, and gives them no yes. Further ones wait for a meeting after the repair, and so does a key that is not among those named. Once old ones have used up the share, a new one from that carrier also leaves only its name.
-`one_under_repair_is_handed_more_than_the_latest_in_some_meetings` demands 600 whole ones, and so keeps its mark.
+The peer named its revoked keys, and the device asked for 256 that it lacked in each call. Old revocations then used up the carrier's share of the home, and new ones were cut down to names ([bug 3360](bug-3360-fetched-revocations-take-the-carriers-share.md)). [The patch](bug-771-no-subkey-for-a-device-under-repair.patch) has that attempt, with the correction that was tried.

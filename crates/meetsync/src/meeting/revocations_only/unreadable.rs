@@ -2,22 +2,20 @@
 //!
 //! That side says so in its offer, and passes on its latest revocations, and then those that the other asks for
 //! (`salvage`). The other hands it the revocations that it would hand to a peer that refuses it, and its latest.
-//! It can then ask for earlier ones (`fetching`).
 //! A device under the home's alarm meets in the same way, since any peer may be a key whose revocation it has lost.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::fetching::Fetching;
 use super::last_words::Hearing;
 use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::List;
 use crate::meeting::limits::{
-    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, FURTHER_WANTED, HANDED_BEYOND_BYTES,
-    MAX_FINAL_REVOCATIONS, MAX_HANDED_BEYOND,
+    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
+    MAX_HANDED_BEYOND,
 };
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::opening::admission;
@@ -35,7 +33,6 @@ pub struct Listening {
     has_handed_over: bool,
     has_said_bye: bool,
     salvage: Option<Salvage>,
-    fetching: Option<Fetching>,
     has_heard_chain: bool,
     /// The home shares its room by the peer's chain, so that a thief's junk crowds out no carrier.
     carrier: Option<Subtree>,
@@ -63,8 +60,8 @@ fn handover(host: &Host) -> Result<Vec<Message>> {
     Ok(messages)
 }
 
-/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. They go unasked, since the
-/// link may go, and release 0.2.0 asks for none.
+/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. A peer that refuses this
+/// device would ask for those by name, but this one cannot tell which it needs.
 fn latest_except(host: &Host, handed: &BTreeSet<Key>) -> Result<Vec<Fact>> {
     let view = host.view()?;
     let keys = view
@@ -80,14 +77,8 @@ impl Listening {
         Self { is_outage, ..Self::default() }
     }
 
-    fn most_beyond(&self) -> usize {
-        MAX_HANDED_BEYOND
-            + if self.fetching.as_ref().is_some_and(Fetching::is_over) { FURTHER_WANTED } else { 0 }
-    }
-
     pub fn memory_bytes(&self) -> usize {
         self.salvage.as_ref().map_or(0, Salvage::memory_bytes)
-            + self.fetching.as_ref().map_or(0, Fetching::memory_bytes)
     }
 }
 
@@ -114,9 +105,7 @@ impl Meeting {
         self.outgoing.extend(handover(host)?);
         // An earlier release takes this for the end.
         self.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
-        let mut refusing = Refusing::listening(Some(Hearing::new(false)));
-        refusing.may_fetch = self.channel.peer().map(|peer| (peer, self.channel.salt()));
-        self.stage = Stage::Refusing(refusing);
+        self.stage = Stage::Refusing(Refusing::listening(Some(Hearing::new(false))));
         Ok(())
     }
 
@@ -141,24 +130,18 @@ impl Meeting {
                     revocations.extend(Fact::decode(&bytes));
                 }
                 (Message::LastWords(LastWords::Revocations(facts)), _)
-                    if listening.heard_beyond < listening.most_beyond() =>
+                    if listening.heard_beyond < MAX_HANDED_BEYOND =>
                 {
                     listening.heard_beyond += FURTHER_AT_ONCE;
                     let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
                     revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
                 }
                 (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
-                (Message::LastWords(LastWords::Names(List(names))), _) if listening.fetching.is_some() => {
-                    listening.fetching.iter_mut().for_each(|fetching| fetching.hear(&names))
-                }
                 // It is done.
                 _ => self.stage = Stage::Over,
             }
         }
-        // All that is fetched has the share of the empty chain, so that the carrier's own stays free for its news.
-        let are_fetched = listening.fetching.as_ref().is_some_and(Fetching::is_over);
-        let payer = listening.carrier.as_ref().map(|chain| if are_fetched { &[] } else { &chain[..] });
-        host.ledger.keep_unchecked(&revocations, payer);
+        host.ledger.keep_unchecked(&revocations, listening.carrier.as_ref().map(|chain| &chain[..]));
         let latest = |most| {
             let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
             host.ledger
@@ -178,12 +161,7 @@ impl Meeting {
         }
         if let Some(wanted) = wanted.filter(|_| !listening.has_said_bye) {
             let begin = || Salvage::new(host, latest(FURTHER_NAMED), self.channel.salt());
-            let mut turn = listening.salvage.get_or_insert_with(begin).answer(host, &wanted);
-            // A peer that had none beyond the final revocations has no more.
-            if turn.is_none() && listening.heard_beyond > 0 && listening.carrier.is_some() {
-                turn = listening.fetching.get_or_insert_default().next_turn(host)?;
-            }
-            match turn {
+            match listening.salvage.get_or_insert_with(begin).answer(host, &wanted) {
                 Some(turn) => self.outgoing.extend(turn),
                 None => self.stage = Stage::Over,
             }
