@@ -144,3 +144,5 @@ The home keeps whole revocations, and then names. What is left is an unknown key
 ## Past the room for names
 
 In one history a thief's key K is among more revoked keys than the home can name, and the full disk stores none of their enrollments. In the other the flood has another key in its place, and K is an honest newcomer. The name had no room, so the device's bytes are the same. To refuse K in both is to refuse every unknown key, which any thief could then bring about. Nothing was built.
+
+**An independent check of that argument,** by reading: it holds for the moment at which the room is full, since any bounded room has such a pair. To keep only a flag, and refuse keys that are enrolled later, lets a thief stop the answers for all newcomers. It does not force the figure of an eighth.

@@ -92,3 +92,5 @@ This is an argument, and nothing was built. Take the marked test in `left_behind
 In a second history the carrier is a thief of another team, whom nobody has noticed. It has seen the enrollments that wait for room, and names those honest keys. An account has no signatures, since the revocations do not fit. So the device stores and hears the same in both.
 
 Only that carrier could tell them apart. A wait that ends with its next account never ends in the second history, and one thief has then stopped the answers about another team's keys for good ([bug 440](bug-440-a-false-account.md), without its bound). A wait that ends with any witness's account ends sooner than today's.
+
+**An independent check of that argument,** by reading: it holds for accounts as they are, and does not show that no fix is possible. A revocation can be verified without being stored. A thief of another team cannot sign one, so asking for the named revocations would tell the histories apart, within the room for names. Only a link that goes before they cross is forced.

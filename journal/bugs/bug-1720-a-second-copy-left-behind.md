@@ -48,3 +48,5 @@ On real daemons of `215e0d4c`, a whole, old or lost store was combined with each
 | is changed, with no such start | **5**, and one refuses to start |
 
 The five are an old store with any of the three mishaps, and a lost one with the last two. So each takes the change and two faults, all between two starts. The first table lacks two of them: an old store with a renamed folder or a lost pointer.
+
+**An independent check of that argument,** by reading: it holds for an app. It does not cover the daemon, whose operator can delete the pointer, so a refusal there would stop nobody for good. The host knows which of the two it is.

@@ -16,3 +16,5 @@ To refuse the revocation would be worse, and to sign no notice gains nothing. To
 **Cost.** No refusal. It cannot know which the peer has, so each such meeting carries all of them again, and is never an idle one. That ends when `keep` is widened. Only the device's own key can add to them.
 
 Another signer's notice that its operator adds from a paper still passes on only its revocation.
+
+A meeting now carries at most 16: see [bug 3361](bug-3361-notices-take-every-short-meeting.md).

@@ -13,3 +13,5 @@ A region had revoked 40 tablets and 6,800 subkeys, and its coordinator fell. The
 **Cost.** No refusal and no byte. Of the orphans with unknown signers, the 256 oldest are sure of a place, where 512 were.
 
 **What is left.** After a wipe, a tablet that has never revoked a subkey still looks like one, as in [bug 721](bug-721-the-list-after-a-compaction.md). To keep the role in the second copy needs a format that release 0.2.0 would skip, which was not tried. `so_does_a_tablet_that_has_revoked_no_subkey` is marked.
+
+Such keys now take turns with the latest instead: see [bug 3362](bug-3362-puppets-push-out-the-oldest.md).
