@@ -76,6 +76,8 @@ class TwoRevocations(ProcessTest):
         return [[dark if is_dark else light for is_dark in row for _ in range(size)] for row in modules for _ in range(size)]
 
     def scan(self, rows):
+        width = max(map(len, rows))  # Two codes can differ in size.
+        rows = [row + [WHITE] * (width - len(row)) for row in rows]
         (self.home / "code.png").write_bytes(png(rows))
         return self.depot.run("import", self.home / "code.png")
 
