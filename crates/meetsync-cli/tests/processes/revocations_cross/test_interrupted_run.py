@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 from test_handover_limits import running
 from test_kept_in_repair import enroll
@@ -27,7 +26,6 @@ class InterruptedRun(ProcessTest):
     def test_control_nobody_else_revokes(self):
         self.assert_the_latest_is_in_the_code(is_interrupted=False)
 
-    @known_issue(763, "the latest is left out")
     def test_another_admins_revocation_arrives_midway(self):
         self.assert_the_latest_is_in_the_code(is_interrupted=True)
 

@@ -319,14 +319,16 @@ impl Device {
 
     /// Now, or a second after this device's last one: only their dates tell a carrier which of them is the latest.
     fn date_of_next_revocation(&self, trust: &Trust) -> Date {
+        // Neither a failed read nor a flood of others' revocations may hold up this one.
+        const MOST_READ: usize = 256;
         let now = self.0.platform.clock.date();
-        // A failed read must not hold up a revocation.
-        let last = trust.view().latest_member_revocations().ok().and_then(|mut latest| latest.next()?.ok());
+        let latest = trust.view().latest_member_revocations().into_iter().flatten();
+        let last = latest.take(MOST_READ).map_while(Result::ok).find_map(|record| {
+            record.fact.revocation().filter(|it| it.author() == self.key()).map(|it| it.date())
+        });
         // A script can sign thousands in a row. One that is further ahead was signed by a wrong clock.
         let soon = now..now.saturating_add(3600);
-        let last = last.as_ref().and_then(|last| last.fact.revocation());
-        let last = last.filter(|last| last.author() == self.key() && soon.contains(&last.date()));
-        last.map_or(now, |last| last.date() + 1)
+        last.filter(|last| soon.contains(last)).map_or(now, |last| last + 1)
     }
 
     pub(in crate::device) fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {
