@@ -87,6 +87,8 @@ test("a partial device claims nothing about scopes that it does not keep", async
     ["#/fleet/", "The fleet", /Bulletin overdue\s+0[^]*Not kept here/, /0 teams|No bulletin here\s+Silent/],
     ["#/search/food", "Results", /keeps only some scopes/, /north\/food$/],
     ["#/fleet/north", "north", /Not kept here/, /It has none/],
+    ["#/conflicts/", "Roster conflicts", /more conflicts, since this one keeps only some/, /No rosters are in conflict/],
+    ["#/device/", /Fresh|stale/, /more conflicts/, /No rosters are in conflict/],
     ["#/device/", /Fresh|stale/, /also about its own team/, /Fresh/],
   ]) {
     await context.test(hash, async () => says(await textAt(page, hash, heading), right, wrong));
@@ -101,6 +103,22 @@ test("a partial device claims nothing about scopes that it does not keep", async
   await sees(page, "This device keeps only south");
   await inspect(page, "partial-fleet");
   await page.finish();
+});
+
+test("a compacted device says that others may need a rescue", async () => {
+  const root = await founded();
+  const alma = root.sponsor("admin", TEAM);
+  alma.sponsor("device", TEAM);
+  gather(root, alma);
+  root.run("revoke", alma.key, "--yes");
+  const page = await screenOf(root);
+  assert.doesNotMatch(await textAt(page, `#/team/${TEAM}`, TEAM), /Another device may list/);
+  await page.finish();
+  root.run("compact", "--yes");
+  const later = await screenOf(root);
+  assert.match(await textAt(later, `#/team/${TEAM}`, TEAM), /need a rescue, since this one has been compacted/);
+  assert.match(await textAt(later, "#/search/tablet", "Results"), /more results, since this one has been compacted/);
+  await later.finish();
 });
 
 test("a device that demands bulletins does not claim to answer every question", async () => {

@@ -14,6 +14,7 @@ import {
   duration,
   el,
   figures,
+  gapNote,
   headline,
   keyLink,
   keyLinks,
@@ -55,7 +56,7 @@ export async function deviceView(_, status) {
       }),
       !isOnPhone && button("link", "Open on a phone…", openOnPhone),
     ),
-    columns([await allowances(status.allowances), conflicts(status)], meetings(activity.meetings, past.meetings)),
+    columns([await allowances(status.allowances), await conflicts(status)], meetings(activity.meetings, past.meetings)),
   ];
 }
 
@@ -124,12 +125,16 @@ export const conflictRow = ({ team, version, documents }) =>
     badge("warn", "Conflict"),
   );
 
-const NO_CONFLICTS = "No rosters are in conflict.";
+const conflictList = ({ conflicts, gap }) => [
+  rows(conflicts.map(conflictRow), gap ? "None is known here." : "No rosters are in conflict."),
+  gapNote({ gap }, "conflicts"),
+];
 
-function conflicts({ conflicts, more_conflicts }) {
+async function conflicts({ conflicts, more_conflicts }) {
+  const { gap } = await get("conflicts", { unsettled: true, limit: 1 });
   return card(
     "Roster conflicts",
-    rows(conflicts.map(conflictRow), NO_CONFLICTS),
+    conflictList({ conflicts, gap }),
     more_conflicts && el("a", { href: "#/conflicts/" }, "All conflicts"),
   );
 }
@@ -139,7 +144,7 @@ export async function allConflicts(from) {
   return el(
     "section.card",
     el("h1", "Roster conflicts"),
-    rows(page.conflicts.map(conflictRow), NO_CONFLICTS),
+    conflictList(page),
     page.more_conflicts && el("a", { href: `#/conflicts/${page.more_conflicts}` }, "Next page"),
   );
 }

@@ -124,6 +124,16 @@ export const HOW_TO_CONFIRM =
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));
 
+const GAPS = {
+  not_kept: "keeps only some scopes",
+  not_caught_up: "has not caught up",
+  cut_off: "has been compacted or repaired, and may lack what is cut off",
+};
+
+// Goes with a list of `what` the device holds.
+export const gapNote = ({ gap }, what) =>
+  gap && el("p.quiet", `Another device may list more ${what}, since this one ${GAPS[gap]}.`);
+
 export const STANDINGS = {
   trusted: ["good", "Trusted"],
   revoked: ["bad", "Revoked"],

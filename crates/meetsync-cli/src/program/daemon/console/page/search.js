@@ -1,7 +1,7 @@
 // Finding devices and teams.
 
 import { get } from "./api.js";
-import { card, columns, el, holds, keyRow, row, rows, staleNote, teamLink } from "./parts.js";
+import { card, columns, el, gapNote, holds, keyRow, row, rows, staleNote, teamLink } from "./parts.js";
 import { summaries } from "./names.js";
 
 // This device's key, standing, role and scope. With several sponsors it can be `adminOf` several scopes.
@@ -17,8 +17,10 @@ export const isAdmin = ({ adminOf }) => adminOf.length > 0;
 export const maySign = ({ adminOf }, team) => adminOf.some((scope) => holds(scope, team));
 
 // For every list of what a search has found.
-export const moreNote = ({ more }) =>
-  more && el("p.quiet", "There may be more. Type more of the name, or the first digits of the key.");
+export const moreNote = ({ more, gap }) => [
+  more && el("p.quiet", "There may be more. Type more of the name, or the first digits of the key."),
+  gapNote({ gap }, "results"),
+];
 
 // A stolen admin can make up any number. Admins come first, and a search finds the rest.
 const MAX_DEVICES = 200;
@@ -33,7 +35,7 @@ export async function devicesOf(team, sponsor) {
 export async function search(text, status) {
   if (!text)
     return [el("h1", "Find a device or team"), el("p.quiet", "Type its name, or the first digits of its key.")];
-  const { keys, teams, more } = await get("search", { text });
+  const { keys, teams, more, gap } = await get("search", { text });
   const [keyRows, teamRows] = [keys.map((key) => keyRow(key)), teams.map((team) => row(teamLink(team)))];
   return [
     el("h1", `Results for “${text}”`),
@@ -42,6 +44,6 @@ export async function search(text, status) {
       card("Devices", rows(keyRows, "No key begins like that, and no name has it.")),
       card("Teams", rows(teamRows, "No team has that in its name.")),
     ),
-    moreNote({ more }),
+    moreNote({ more, gap }),
   ];
 }

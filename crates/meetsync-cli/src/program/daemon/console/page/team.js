@@ -12,6 +12,7 @@ import {
   columns,
   count,
   el,
+  gapNote,
   headline,
   keyLink,
   keyLinks,
@@ -57,7 +58,7 @@ export async function memberCards({ team, roster, members, stale }, own) {
     : ["No roster is in force", "Nobody may act for this team until one of its admins signs a roster."];
   const enrolled = await devicesOf(team);
   const unlisted = enrolled.filter(({ key, standing }) => standing === "trusted" && !roster?.members.includes(key));
-  const cutOff = isAdmin(own) ? (await get("cut-off", { team })).keys : [];
+  const { keys: cutOff, gap } = isAdmin(own) ? await get("cut-off", { team }) : { keys: [] };
   const list = (devices) =>
     rows(byLabel(devices).map((device) => keyRow(device, device.key === own.key && "This device")));
   return [
@@ -75,6 +76,7 @@ export async function memberCards({ team, roster, members, stale }, own) {
       maySign(own, team) && button("link", "Edit the roster…", () => editRoster(team)),
     ),
     unlisted.length > 0 && card(isUnknown ? "Enrolled in it" : "Enrolled, but not on the roster", list(unlisted)),
+    gapNote({ gap }, "devices that need a rescue"),
   ];
 }
 
