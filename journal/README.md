@@ -963,3 +963,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3442](bugs/bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | open |
 | [3443](bugs/bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
 | [3460](bugs/bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | open |
+| [4250](bugs/bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |

@@ -54,6 +54,9 @@ A stranger who keeps a connection open keeps the note away, which costs one meet
 **iOS** gets the rule for boots, so a start costs one meeting where it cost two. It gets no note: we know of no name for the boot that a sandboxed app can read, and an uptime without one could be a month off.
 Nothing here was run on a phone.
 
+It was suspected that on iOS a restore goes unnoticed unless the app excludes the second folder from backups. A phone's backup restores files, and those get new birthmarks, so the setting does not rest on that exclusion. `test_a_backup_of_files_is_noticed_although_it_has_the_second_folder` shows it on Linux, with a thief as the only witness, and passed with no change.
+The binding still does not exclude the folder itself: Foundation's call needs unsafe code, which the project forbids, and could not be run here.
+
 ## What it costs
 
 A real daemon on ext4. Each sync was made to take 100 ms. The times are medians of seven meetings that each carry a revocation.

@@ -1,6 +1,7 @@
 """With `never_restored`, a daemon that is killed goes on answering until the period ends."""
 
 import json
+import shutil
 import unittest
 
 from support import STALE, YES, ProcessTest, comes_to_hold
@@ -9,7 +10,7 @@ from support import STALE, YES, ProcessTest, comes_to_hold
 class KilledApp(ProcessTest):
     def setUp(self):
         super().setUp()
-        root = self.founder()
+        root = self.root = self.founder()
         self.depot, self.ana = root.sponsor("depot"), root.sponsor("ana").key
         self.configure()
         self.depot.serve().meet(root.serve())
@@ -37,6 +38,22 @@ class KilledApp(ProcessTest):
         self.depot.serve()
         self.assertTrue(comes_to_hold(lambda: self.check().returncode == STALE))
         self.assertEqual(json.loads(self.check().stdout)["error"]["stale"]["reason"], "expired")
+
+    def test_a_backup_of_files_is_noticed_although_it_has_the_second_folder(self):
+        thief = self.root.sponsor("thief", "--role", "admin").serve()
+        thief.meet(self.root)
+        self.depot.serve().meet(self.root)
+        self.depot.stop()
+        folders = self.depot.dir, self.home / "outside-backups"
+        for folder in folders:
+            shutil.copytree(folder, f"{folder}.backup")
+        self.root.ok("revoke", thief.key, "--yes")
+        self.depot.meet(self.root)
+        for folder in folders:
+            shutil.rmtree(folder)
+            shutil.copytree(f"{folder}.backup", folder)
+        self.depot.serve().meet(thief)
+        self.assertEqual(self.depot.run("check", thief.key).returncode, STALE)
 
     def test_a_refusal_is_not_blamed_on_the_start(self):
         refusal = self.depot.run("check", self.ana, "--news-within", "1h")
