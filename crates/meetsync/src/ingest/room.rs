@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::allowance::{AllowanceUse, Allowances, StoreVersion, version_of};
+use super::large_children::LargeChildren;
 use crate::fact::limits::{MAX_FACT_BYTES, USUAL_REVOCATION_BYTES};
 use crate::store::{Result, Subtree, Topic, View};
 use crate::trust::LogPoint;
@@ -28,6 +29,7 @@ pub(super) struct RoomSearch {
     /// The last result, which holds until a fact is added.
     last: Mutex<Option<(StoreVersion, Arc<[Subtree]>)>>,
     candidates: Mutex<Option<Arc<Candidates>>>,
+    large: LargeChildren,
 }
 
 /// The admins that may lack room before another is enrolled, or the store's cost leaves `costs`.
@@ -106,7 +108,7 @@ impl RoomSearch {
         if view.cache_point().is_some() {
             *self.candidates.lock() = Some(candidates.clone());
         }
-        let Some(admins) = &candidates.admins else { return search_from_top(allowances, view) };
+        let Some(admins) = &candidates.admins else { return search_from_top(allowances, view, &self.large) };
         let mut full = Vec::<Subtree>::new();
         for admin in admins {
             if !full.iter().any(|wider| wider.holds(admin))
@@ -140,7 +142,7 @@ impl Ledger {
             (allowances.device_bytes.min(allowances.team_bytes).min(allowances.region_bytes) / 4 * 3).max(1);
         let (mut open, mut full) = (vec![top.clone()], Vec::new());
         while let Some(parent) = open.pop() {
-            for subtree in view.large_children(&parent, least)? {
+            for subtree in self.room.large.of(view, &parent, least)? {
                 if view.first_revoked(&subtree)?.is_none() {
                     let lacks_room = !parent.is_empty() && allowances.level(view, &subtree)?.lacks_room();
                     if lacks_room { full.push(subtree) } else { open.push(subtree) }
@@ -151,11 +153,11 @@ impl Ledger {
     }
 }
 
-fn search_from_top(allowances: &Allowances, view: &View) -> Result<Vec<Subtree>> {
+fn search_from_top(allowances: &Allowances, view: &View, large: &LargeChildren) -> Result<Vec<Subtree>> {
     let least = (allowances.least_for_admin() / 4 * 3).max(1);
     let (mut open, mut full) = (vec![Subtree::default()], Vec::new());
     while let Some(parent) = open.pop().filter(|_| view.usage().cost >= least) {
-        for subtree in view.large_children(&parent, least)? {
+        for subtree in large.of(view, &parent, least)? {
             let is_root = parent.is_empty();
             if view.first_revoked(&subtree)?.is_some()
                 || !(is_root || view.entitlement(&subtree)?.admin_of.is_some())

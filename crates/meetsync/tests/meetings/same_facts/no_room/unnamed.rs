@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::platform::Disk;
+use meetsync::platform::{Disk, work};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
@@ -278,4 +278,31 @@ fn a_wait_that_the_disk_did_not_take_is_saved_by_maintenance_or_at_a_stop() {
         west.hear(&enrollments(&keys));
         assert_eq!(trusted(&west, &keys), 0);
     }
+}
+
+/// The reads of the review that follows an honest fact, while revocations are awaited below a thief with so many puppets.
+fn reads_beside_puppets(count: usize) -> u64 {
+    let net = Network::new();
+    let (thief, west) = (&net.teams[0][0], Node::new(&net, 16, &[]));
+    fill(&net, &west, thief, TEAM_BYTES);
+    west.ledger().deliver(&revoked(&net, thief, Role::Device, 260).1, || ()).unwrap();
+    give(&west, &[raise(&net.root, &net.coordinators[0]), raise(&net.coordinators[0], thief)]);
+    let puppets = (0..count).map(|_| net.enroll(thief, Role::Device));
+    give(
+        &west,
+        &Vec::from_iter(puppets.flat_map(|it| [vec![it.enrollment()], junk(&net, &it, 30_000)].concat())),
+    );
+    let review = || {
+        west.add_facts(&[net.enroll(&net.teams[1][0], Role::Device).enrollment()]).unwrap();
+        let before = work::so_far().reads;
+        west.maintain().unwrap();
+        work::so_far().reads - before
+    };
+    review().min(review())
+}
+
+#[test]
+fn a_review_of_the_wait_does_not_search_the_flood_again() {
+    let [few, many] = [1, 500].map(reads_beside_puppets);
+    assert!(many < few + 200, "{few} reads, and {many}");
 }
