@@ -25,7 +25,7 @@ The list is brought up to date in passes (`ingest/orphans/list.rs`). A pass keep
 ## What it cost
 
 A pass keeps its view's files open until it ends, and one that fails begins again. While such a thief goes on, each step of a round that needs the list (the offer, each lot of names, each message of revocations) can take two searches. Before bug 299's fix it could take one.
-That is **open**, and no fix was tried: `a_wait_for_the_orphans_takes_one_search_at_most` is expected to fail.
+That is **fixed** [below](#a-fall-is-searched-by-itself).
 
 ## Measured, and left
 
@@ -44,3 +44,16 @@ Nothing was built. Two ways to pass the test were weighed:
 
 - **Begin the pass again for a new waiter.** A pass that is nearly done is then lost to one honest fact, and a thief's meetings could restart it for ever, which is this bug as it was found. Sparing passes that someone awaits passes the test, but the second waiter still has two searches.
 - **Take the list of the pass under way.** That offer lacks orphans that were held when the wait began, so a complete meeting could leave one behind. That is a wrong yes for a stall.
+
+## A fall is searched by itself
+
+The cause was not the number of searches, but that a fall of three facts called for a search of marks that it had not touched. A pass now looks only below the slots of the keys that have fallen since the last (`UnmarkedSearch::include_fall`).
+A revoked key's last live slot can fall before it has its mark, so each pass also hands the next the keys that still lack marks.
+
+A pass with 1,024 fallen slots, or after one with as many such keys, still goes through all that is cut off, so that its lists stay small. A thief thus pays 1,024 enrollments of its allowance for each search, which take longer to cross the standard link than the search takes. That is a large fall, and [bug 299](bug-299-a-meeting-waits-while-orphans-are-listed.md).
+
+| test | what differs |
+| --- | --- |
+| `a_wait_for_the_orphans_takes_one_search_at_most` | Its mark is off |
+| `a_fall_calls_for_no_search_of_the_marks_elsewhere`, `a_key_is_listed_whose_last_live_slot_falls_before_it_is_marked` | New |
+| `the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile`, `so_does_the_work_that_a_meeting_does_in_pieces` | Their thief no longer caused any wait, which the first demands. Each fall is now of a key with 1,024 enrollments. They assert what they did |

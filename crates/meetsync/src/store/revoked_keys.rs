@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::address::{self, Span, Tier};
@@ -13,12 +14,15 @@ use super::error::Result;
 use super::index::entry::{ItemState, Posting, successor};
 use super::index::schema;
 use super::log::Position;
+use super::subtree::Subtree;
 use super::sums::{Digest, Sum};
 use super::view::View;
 use crate::fact::{FactId, Key};
 
 /// With two for each key that has no reason to be in the queue any more, at most half of it are such keys.
 const REVIEWS_PER_LATE_ENROLLMENT: u64 = 2;
+/// With more fallen slots, or keys that lack marks, a search goes through all that is cut off instead of listing those.
+const MOST_LISTED: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RevokedKeys {
@@ -80,13 +84,18 @@ impl View {
     }
 }
 
-/// How much of the queue a search has seen. It holds for the later views of the same generation.
-#[derive(Clone, Copy, Default)]
-pub struct UnmarkedCursor(u64);
+/// What a search leaves to the next. It holds for the later views of the same generation.
+#[derive(Clone, Default)]
+pub struct UnmarkedCursor {
+    /// How much of the queue it has seen.
+    seen: u64,
+    /// The keys that still lacked marks, so that a fall may not lead to them. `None` if those are not known.
+    lacked_marks: Option<Vec<Key>>,
+}
 
 impl UnmarkedCursor {
-    pub fn entries_left(self, view: &View) -> u64 {
-        view.revoked.unmarked.end.saturating_sub(self.0.max(view.revoked.unmarked.start))
+    pub fn entries_left(&self, view: &View) -> u64 {
+        view.revoked.unmarked.end.saturating_sub(self.seen.max(view.revoked.unmarked.start))
     }
 }
 
@@ -95,20 +104,55 @@ pub struct UnmarkedSearch {
     queued: std::ops::Range<u64>,
     /// Where marks may be cut off, and not yet retired.
     marks: Vec<Span>,
+    /// The slots of the sponsors that have fallen since the last search. `None` once it takes in all that is cut off.
+    fallen: Option<Vec<Subtree>>,
+    lacked_marks: Option<Vec<Key>>,
     end: UnmarkedCursor,
 }
 
 impl UnmarkedSearch {
     /// Leaves out the keys that the search which ended at `after` has found.
-    pub fn new(view: &View, after: UnmarkedCursor) -> Self {
+    pub fn new(view: &View, after: &UnmarkedCursor) -> Result<Self> {
         let all = &view.revoked.unmarked;
         // A key's live slot that is not marked yet may be cut off first, and the key would not be queued again.
-        let end = if view.has_all_marks() { UnmarkedCursor(all.end) } else { after };
-        Self { queued: after.0.max(all.start)..all.end, marks: Vec::new(), end }
+        let seen = if view.has_all_marks() { all.end } else { after.seen };
+        let lack_marks: Vec<Key> = view.unmarked_keys().take(MOST_LISTED).try_collect()?;
+        Ok(Self {
+            queued: after.seen.max(all.start)..all.end,
+            marks: Vec::new(),
+            fallen: Some(Vec::new()),
+            lacked_marks: after.lacked_marks.clone(),
+            end: UnmarkedCursor {
+                seen,
+                lacked_marks: Some(lack_marks).filter(|all| all.len() < MOST_LISTED),
+            },
+        })
     }
 
-    /// To be called unless it is known that no sponsor has been revoked since that search.
+    /// To be called for each sponsor that has been revoked since that search. Returns keys, as [`Self::go_on`] does.
+    pub fn include_fall(&mut self, view: &View, key: &Key) -> Result<Vec<Key>> {
+        let Some(fallen) = &mut self.fallen else { return Ok(Vec::new()) };
+        let as_root = view.roots().contains(key).then(|| Ok(Subtree::from_iter([*key])));
+        let slots = as_root.into_iter().chain(view.enrollments(key)?.map_ok(|link| link.subtree()));
+        let slots: Vec<Subtree> = slots.take(MOST_LISTED).try_collect()?;
+        let Some(keys) = self.lacked_marks.as_mut().filter(|_| fallen.len() + slots.len() < MOST_LISTED)
+        else {
+            self.include_cut_off_marks(view);
+            return Ok(Vec::new());
+        };
+        for slot in slots {
+            if !fallen.iter().any(|wider| wider.holds(&slot)) {
+                self.marks
+                    .extend([Tier::RevokedMembers, Tier::RevokedSubkeys].map(|tier| tier.subtree(&slot)));
+            }
+            fallen.push(slot);
+        }
+        Ok(std::mem::take(keys))
+    }
+
+    /// To be called if there has been no search before.
     pub fn include_cut_off_marks(&mut self, view: &View) {
+        self.fallen = None;
         self.marks = if view.has_exact_sums() {
             view.retiring().iter().filter(|span| Tier::of(&span.start).holds_marks()).cloned().collect()
         } else {
@@ -120,7 +164,7 @@ impl UnmarkedSearch {
         self.queued.is_empty() && self.marks.is_empty()
     }
 
-    pub fn end(&self) -> UnmarkedCursor {
+    pub fn end(self) -> UnmarkedCursor {
         self.end
     }
 

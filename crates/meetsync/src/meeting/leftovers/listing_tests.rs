@@ -89,7 +89,7 @@ impl Scene {
         lost
     }
 
-    /// An admin with so many keys that the fall of any sponsor of it calls for a search.
+    /// An admin with many keys.
     fn add_hub(&self) -> Member {
         let hub = self.enroll(&ROOT, Role::Admin);
         let below = (0..1100).map(|_| self.enroll(&hub, Role::Device).enrollment());
@@ -101,6 +101,17 @@ impl Scene {
         let puppet = self.enroll(&ROOT, Role::Admin);
         let again = self.enroll_seed(&puppet, hub.seed, Role::Admin);
         self.add([puppet.enrollment(), again.enrollment()]);
+        self.add([self.revoke(&ROOT, &puppet)]);
+    }
+
+    /// Of a key with so many enrollments that all marks are searched.
+    fn add_large_fall(&self) {
+        let puppet = self.enroll(&ROOT, Role::Admin);
+        let mut terms = puppet.enrollment().as_enrollment().unwrap().clone();
+        self.add((0..1024).map(|allowance_mb| {
+            terms.allowance_mb = allowance_mb;
+            self.sign(&ROOT, Body::Enrollment(terms.clone()))
+        }));
         self.add([self.revoke(&ROOT, &puppet)]);
     }
 
@@ -133,19 +144,19 @@ impl<F: Fn()> Share for Others<F> {
 #[test]
 fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
     let scene = Scene::new();
-    let (hub, mut lost) = (scene.add_hub(), Vec::new());
+    let mut lost = Vec::new();
     for pieces_by_maintenance in [0, 0, 1, 2] {
         // Whatever work is under way when the wait begins knows nothing of the last orphan.
-        scene.add_fall(&hub);
+        scene.add_large_fall();
         (0..pieces_by_maintenance)
             .for_each(|_| _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true));
         lost.push(scene.add_orphan());
-        scene.add_fall(&hub);
+        scene.add_large_fall();
         let turns = Cell::new(0);
         let offer = scene.offer_while(|| {
             turns.update(|turns| turns + 1);
             assert!(turns.get() < 50, "it waits for as long as the thief goes on");
-            scene.add_fall(&hub);
+            scene.add_large_fall();
         });
         assert!(turns.get() > 0 && lost.iter().all(|lost| lost.is_in(&offer)));
     }
@@ -154,9 +165,9 @@ fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
 #[test]
 fn so_does_the_work_that_a_meeting_does_in_pieces() {
     let scene = Scene::new();
-    let (hub, mut wanted) = (scene.add_hub(), None);
+    let mut wanted = None;
     let pieces = (1..50).find(|_| {
-        scene.add_fall(&hub);
+        scene.add_large_fall();
         scene.fixture.ledger.orphan_list.finish_pass(scene.fixture.ledger.store(), &mut wanted).unwrap()
     });
     assert!(pieces.is_some_and(|pieces| pieces > 1), "{pieces:?}");
@@ -175,7 +186,6 @@ fn an_orphan_that_is_enrolled_during_the_wait_is_still_offered() {
 }
 
 #[test]
-#[should_panic(expected = "the thief has prolonged the wait")] // Known issue: bug 590.
 fn a_wait_for_the_orphans_takes_one_search_at_most() {
     let scene = Scene::new();
     let hub = scene.add_hub();
@@ -189,6 +199,38 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
     scene.add_fall(&hub);
     _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true);
     assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
+}
+
+/// With more slots than a commit marks, the store does not know what that fall has cut off.
+#[test]
+fn a_fall_calls_for_no_search_of_the_marks_elsewhere() {
+    let scene = Scene::new();
+    let reads = || {
+        let before = work::so_far().reads;
+        scene.fixture.ledger.unenrolled_orphans().unwrap();
+        work::so_far().reads - before
+    };
+    let (of_all, puppet) = (reads(), scene.enroll(&ROOT, Role::Admin));
+    for sponsor in (0..20).map(|_| scene.enroll(&ROOT, Role::Admin)) {
+        scene.add(scene.enroll_seed(&sponsor, puppet.seed, Role::Admin).chain);
+    }
+    scene.add([scene.revoke(&ROOT, &puppet)]);
+    let of_the_fall = reads();
+    assert!(of_the_fall < of_all / 100, "{of_the_fall} reads, and {of_all} for all");
+}
+
+#[test]
+fn a_key_is_listed_whose_last_live_slot_falls_before_it_is_marked() {
+    let scene = Scene { fixture: Fixture::new(), keys_made: Cell::new(0) };
+    let lost = scene.enroll(&ROOT, Role::Device);
+    let sponsors = Vec::from_iter((0..12).map(|_| scene.enroll(&ROOT, Role::Admin)));
+    sponsors.iter().for_each(|sponsor| scene.add(scene.enroll_seed(sponsor, lost.seed, Role::Device).chain));
+    scene.add([scene.revoke(&ROOT, &lost)]);
+    for sponsor in &sponsors {
+        assert!(!lost.is_in(&scene.offer_while(|| {})));
+        scene.add([scene.revoke(&ROOT, sponsor)]);
+    }
+    assert!(lost.is_in(&scene.offer_while(|| {})));
 }
 
 #[test]
