@@ -1,6 +1,6 @@
 # Bug 1740: a second round renews a meeting's bound on orphans
 
-**Found by:** [the run of 40,000 devices](../the-fleets-61-alarms.md), twice. It is open.
+**Found by:** [the run of 40,000 devices](../the-fleets-61-alarms.md), twice. **Fixed.**
 
 A meeting is to take at most 512 orphans from below one revoked key, unless the device holds their enrollments ([bug 146](bug-146-a-large-dead-subtree.md)).
 `Lot::most_wanted` keeps that bound by what the present round offers. If a revocation reaches the leader from elsewhere meanwhile, a second round begins.
@@ -14,4 +14,10 @@ Partial devices are the likeliest to show it, since they hold no enrollments of 
 | Count for the whole meeting, by the highest revoked key on the signer's chain, and stop a second round at 512 | Built, on the branch `tried/orphan-pacing`. The test below, 121 neighbours, 100 seeds and the scenario of real processes pass with it. **Not taken:** it makes a device take fewer revocations to save airtime only, in code that has bred many bugs, and nobody could check it before the release. Check first a guardian below a revoked key who revokes keys elsewhere, since the two sides then group differently |
 | Let the lab allow 1,024 | Not done. The lab's bound is the design's, so it may raise this alarm again |
 
-`a_second_round_does_not_renew_that_bound` is expected to fail: the device takes 768.
+## Fix
+
+The first option was built again. Only a second round is held to the count, so the first, on which limit D rests, takes all that it took. What the second leaves has come or fallen during the meeting, and the next one brings it.
+The count goes by the signer's chain, so a thief elsewhere cannot use it up. A guardian below a revoked key shares that key's 512 in a second round, also for keys elsewhere.
+A new device's early round does not count, since it may be spent before the signers have crossed. Its one briefing can thus still bring twice the bound.
+
+`a_second_round_does_not_renew_that_bound` has lost its mark. Without the fix the device takes 768.

@@ -8,7 +8,7 @@
 //!
 //! A new device answers long before all has been asked about. So it has an **early** round with the key that briefs it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -93,6 +93,8 @@ pub struct OrphanSwap {
     served: BTreeSet<ShortId>,
     /// How many of the first are not paid for.
     unpaid: usize,
+    /// The same below each revoked key, since the first usual round began. A second round may offer others from there.
+    unpaid_below: BTreeMap<Key, usize>,
     /// Either side has declined an orphan for that reason.
     pub is_disk_full: bool,
     /// The revocations that were sent, and those that were new here.
@@ -170,6 +172,7 @@ impl OrphanSwap {
             asked: BTreeSet::new(),
             served: BTreeSet::new(),
             unpaid: 0,
+            unpaid_below: BTreeMap::new(),
             is_disk_full: false,
             sent: 0,
             taken: 0,
@@ -275,7 +278,8 @@ impl OrphanSwap {
             self.round.as_ref().and_then(|round| round.inquiry.as_ref()).map_or(0, Inquiry::memory_bytes);
         let more = self.more.as_ref().map_or(0, |more| size_of_val(&more.strangers.0[..]));
         let put_off = self.put_off.clone().map_or(0, |names| Message::Orphans(names).memory_bytes());
-        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + inquiry + more + put_off
+        let groups = 2 * size_of::<(Key, usize)>() * self.unpaid_below.len();
+        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + groups + inquiry + more + put_off
     }
 
     /// Adds what is due to `outgoing`. Call it after the other messages have been made. It `is_quiet` if no earlier ones
@@ -431,6 +435,7 @@ impl OrphanSwap {
         if has_ended && self.early == Early::Announced {
             // A name that found no room may find some once its signer has crossed.
             (self.early, self.rounds, self.named) = (Early::Over, 0, BTreeSet::new());
+            self.unpaid_below.clear();
         }
         Ok(replies)
     }
@@ -633,7 +638,10 @@ impl OrphanSwap {
                 let (wanted, left_strangers) = host.ledger.wanted_orphans(&new, &host.pause())?;
                 self.lacked_signers |= left_strangers && !self.knows_signers;
                 for orphan in wanted {
-                    if orphan.is_paid || self.unpaid < most {
+                    let taken = orphan.below.map(|key| self.unpaid_below.entry(key).or_default());
+                    let is_spent = taken.as_ref().is_some_and(|it| **it >= host.caps().orphans_per_group);
+                    if orphan.is_paid || (self.unpaid < most && !(is_spent && self.rounds > 1)) {
+                        taken.into_iter().for_each(|taken| *taken += 1);
                         round.wanted.push_back(orphan.key);
                         round.reserve.note_paid(usize::from(orphan.is_paid));
                         self.unpaid += usize::from(!orphan.is_paid);

@@ -115,7 +115,6 @@ fn only_an_enrollment_that_is_held_buys_more_than_the_bound_of_a_meeting() {
 
 /// The carrier gets more from below the same key, and one from elsewhere, while the first cross.
 #[test]
-#[should_panic(expected = "it took more than the bound")] // Known issue: bug 1740.
 fn a_second_round_does_not_renew_that_bound() {
     let region = Region::new(900);
     let (net, admin, fall) = (&region.net, &region.net.teams[16][0], &region.common[900..]);
