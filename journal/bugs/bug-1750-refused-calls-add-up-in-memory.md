@@ -17,9 +17,9 @@ It yields its turn meanwhile, so the calls build their lists side by side, and `
 
 It matters for an honest device whose admin was revoked: a phone may kill it while it hands its revocations over. Building one list at a time should end it. That was not tried.
 
-It has no test, since it needs a store of that size.
-
 ## The fix
 
 `draw_marks` passes over the marks in the order of the tree, and holds at each level only the 8,192 that can still be drawn. By arithmetic that is under 1 MB for each level, whatever the store's size. The draw itself is as before.
 `a_flood_is_not_held_and_leaves_its_neighbour_a_turn` tests that bound. **The nine processes were not measured again,** so it is not shown that this was all of the 16 MiB, and the list is still not counted against the meetings' memory.
+
+`a_refused_call_does_not_hold_every_mark` counts all that both sides allocate in one such call, beside 20,000 sponsors.

@@ -14,6 +14,6 @@ On the quiet machines of [the run of 40,000](../whole-fleet.md#why-it-missed), t
 | leave the crowds out of the announced sketch | it should save about a round trip. But the peer must be told what was left out, and release 0.1.0 would misread it |
 | a larger announcement | an idle meeting has 4 bytes to spare |
 
-Revoking the thief ends it. It has no marked test, since the figures are times. To see it:
+Revoking the thief ends it. The marked test is `so_do_they_beside_a_live_flood`, on the simulated radio. To see it on real processes:
 
     meetsync-lab run journal/results/fleet/junk-on-both-sides.jsonl --out out

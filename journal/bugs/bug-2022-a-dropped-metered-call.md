@@ -9,3 +9,4 @@ A debt replaces that test: see [the rule for dialing](../news-within-a-bound.md)
 Test: `transport/schedule/tests/histories`. It also showed that, while the cap had room, such a keyless peer was called every 30 s. Those calls are now routine tries.
 
 Beyond the cap, a keyless peer still gets the doubling retries: six calls of 1 KB in the first two minutes, and about 17 in the first day, where it had 3,300. Another check's script allows four in two minutes, and still fails. Fewer would make a revocation wait minutes after four drops.
+Those 17 KB lie within the 64 KiB that one revocation may cost beyond the cap, so they stay. `a_days_calls_to_a_metered_peer_that_proves_no_key_…` holds that bound.

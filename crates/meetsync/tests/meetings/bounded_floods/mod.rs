@@ -1,5 +1,6 @@
 //! Promise 7: no flood changes an answer, or takes disk, memory or time without bound.
 
+pub mod airtime;
 pub mod allowances;
 pub mod dead_subtrees;
 pub mod floods;

@@ -325,6 +325,20 @@ fn with_a_cap_of_nothing_it_meets_only_to_stay_fresh_and_for_revocations() {
 }
 
 #[test]
+fn a_days_calls_to_a_metered_peer_that_proves_no_key_cost_less_than_one_revocation_may() {
+    let (mut phone, mut calls) = (Phone::metered(0), 0);
+    phone.get_revocation_below(&[1]);
+    for _ in 0..DAY.as_secs() {
+        if let Some(address) = start(&mut phone.schedule) {
+            phone.schedule.ended(&address, Some(&Report { bytes_sent: 1 << 10, ..Report::default() }));
+            calls += 1;
+        }
+        phone.clock.pass(SECOND);
+    }
+    assert!((4..=20).contains(&calls), "{calls} calls of 1 KiB");
+}
+
+#[test]
 fn idle_meetings_on_a_metered_link_write_nothing() {
     let mut phone = Phone::metered(CAP);
     assert!(phone.live(DAY, 10 * SECOND, |_| {}) > 800);
