@@ -2,12 +2,10 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 
 
 class UsedHalfStore(ProcessTest):
-    @known_issue(3304, "the roster is gone")
     def test_what_it_has_acknowledged_outlasts_the_upgrade(self):
         root = self.founder()
         root.ok("roster", "sign", "north", root.key, "--even-if-stale", "--yes")
