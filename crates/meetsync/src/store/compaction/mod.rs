@@ -172,7 +172,10 @@ impl Store {
         let (kept_facts, dropped_facts) = (new.view.len(), new.dropped_from(&old));
 
         let mut compacted = Manifest::clone(&manifest);
-        compacted.discarded = manifest.extents().iter().map(|extent| extent.segment).collect();
+        let segments = Vec::from_iter(manifest.extents().iter().map(|extent| extent.segment));
+        // A sector that is aside may return, and its records refer to earlier ones. A repair reads every file that is left.
+        let last_kept = segments.iter().rposition(|segment| self.bad_sectors.has_one_aside_in(*segment));
+        compacted.discarded = segments[last_kept.map_or(0, |last| last + 1)..].to_vec();
         compacted.closed = new.extents();
         // A new segment must not have the same name as the closed one, even if nothing was kept.
         compacted.segment = new.view.end + 1;

@@ -183,7 +183,6 @@ fn however_long_it_stays_aside_until_a_later_roster_comes() {
 }
 
 #[test]
-#[should_panic(expected = "the compaction gave it up")] // Known issue: bug 6.
 fn its_facts_come_back_with_it_after_a_compaction() {
     let net = Network::new();
     let (tablet, removal) = with_a_removal_aside(&net);
