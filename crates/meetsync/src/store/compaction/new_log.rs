@@ -9,7 +9,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Keep;
-use super::sieve::{Fate, flagged, sieve};
+use super::sieve::{Fate, flagged, hidden_in, sieve};
 use super::table_writers::TableWriters;
 use crate::platform::{File, pipeline};
 use crate::store::error::{Result, StoreError};
@@ -107,7 +107,10 @@ impl<'a> NewLog<'a> {
             let (start, mut has_unconverted, mut fates) = (records.position(), false, Vec::new());
             while let Some(record) = records.next().transpose()? {
                 has_unconverted |= record.form == Form::Unconverted;
-                fates.push(fate_of(record)?);
+                let hidden = hidden_in(old, &record)?;
+                for record in [record].into_iter().chain(hidden) {
+                    fates.push(fate_of(record)?);
+                }
             }
             let facts = fates.iter().filter_map(Fate::record).map(|record| record.fact.clone()).collect_vec();
             let new = flushed.lock().clone();

@@ -73,6 +73,21 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
     })
 }
 
+/// The well-signed records that begin inside `cover`, if that is of an earlier format. A flipped bit that a thief has planned
+/// for can hide true ones there. They may as well be quoted, so their flags count for nothing, and they are no sign of damage.
+pub fn hidden_in(old: &View, cover: &Record) -> Result<Vec<Record>> {
+    let mut hidden = Vec::new();
+    if cover.is_of_earlier_format {
+        for record in old.log.records(cover.at, cover.end()).next_hidden()?.into_iter().flatten() {
+            // Any other is judged when it is set free.
+            if record.fact.via().is_some() || old.has_proved_revocation(&record.fact)? {
+                hidden.push(Record { is_of_earlier_format: true, ..Record::valid(record.fact, record.at) });
+            }
+        }
+    }
+    Ok(hidden)
+}
+
 /// Flags the revocation of an admin or a device as such, since the enrollment that shows it may be dropped.
 pub fn flagged(old: &View, record: Record) -> Result<Record> {
     let is_of_member = record.fact.revoked_key().map_or(Ok(false), |key| old.is_revoked_member(&key))?;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Body, Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Settings, Standing};
 use meetsync_testkit::{key, roots};
@@ -18,15 +18,19 @@ fn last_segment() -> String {
     format!("facts-{LAST_SEGMENT_OF_13:012x}")
 }
 
+fn record_at(offset: usize, fact: &Fact) -> Vec<u8> {
+    let record = [&[0xa0][..], &whole_in_format_13(fact)].concat();
+    let at = LAST_SEGMENT_OF_13 + offset as u64;
+    let checksum = crc32fast::hash(&[&at.to_le_bytes(), &record[..], fact.bytes()].concat());
+    [record, checksum.to_le_bytes().into()].concat()
+}
+
 /// The store of format 13, after one more commit.
 fn store_with(facts: &[Fact]) -> Image {
     let (mut image, (last, others)) = (frozen(13), facts.split_last().unwrap());
     let log = image.get_mut(&last_segment()).unwrap();
     for fact in others {
-        let record = [&[0xa0][..], &whole_in_format_13(fact)].concat();
-        let at = LAST_SEGMENT_OF_13 + log.len() as u64;
-        let checksum = crc32fast::hash(&[&at.to_le_bytes(), &record[..], fact.bytes()].concat());
-        log.extend([record, checksum.to_le_bytes().into()].concat());
+        log.extend(record_at(log.len(), fact));
     }
     append_in_format_13(&mut image, &whole_in_format_13(last), last);
     image
@@ -110,4 +114,31 @@ fn nor_does_the_conversion_index_one() {
     assert!(!matches!(phone.fact(&forged.id()), Ok(Some(_))));
     phone.tidy();
     assert_eq!(phone.fact(&forged.id()).unwrap(), None);
+}
+
+/// What a flip leaves if the thief can sign all that it plants: the records of `facts` lie inside a well-signed one.
+fn store_that_hides(facts: &[Fact]) -> Image {
+    let thief = roots()[0].enroll("admin", Role::Admin, "n");
+    let body = |start: usize| {
+        facts.iter().fold(Vec::new(), |body, fact| [&body[..], &record_at(start + body.len(), fact)].concat())
+    };
+    let store = |start| store_with(&[thief.sign(Body::Unknown { kind: 200, bytes: body(start)[..].into() })]);
+    let (log, draft) = (store(0).remove(&last_segment()).unwrap(), body(0));
+    store(log.windows(draft.len()).position(|bytes| bytes == draft).unwrap())
+}
+
+#[test]
+fn rewriting_the_log_keeps_the_records_that_lie_inside_a_thiefs_and_judges_them() {
+    let root = &roots()[0];
+    let (admin, stolen) = (root.enroll("other", Role::Admin, "s"), root.enroll("taken", Role::Device, "s"));
+    let honest = [admin.enrollment(), admin.roster("s", 1, &[]), stolen.enrollment(), root.revoke(&stolen)];
+    let unauthorised = admin.enroll("puppet", Role::Admin, "n").enrollment();
+    let phone = start(tamper::disk_with(store_that_hides(&[&honest[..], &[unauthorised]].concat())), true);
+    phone.tidy();
+    assert!(is_rewritten(&*phone.disk, 13) && phone.status().unwrap().mended.is_none());
+    for (number, fact) in honest.iter().enumerate() {
+        assert!(phone.fact(&fact.id()).unwrap().is_some(), "it has dropped fact {number}");
+    }
+    assert_ne!(phone.trust().unwrap().standing(&key("puppet")).unwrap(), Standing::Trusted);
+    phone.sound_audit();
 }
