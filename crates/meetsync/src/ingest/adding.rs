@@ -81,12 +81,7 @@ impl Ledger {
 
     /// As [`Self::add_own`], if `guard` agrees once no other commit can come between. If not, the list is empty.
     pub(crate) fn add_own_if(&self, facts: &[Fact], guard: Guard) -> Result<Vec<Intake>> {
-        let intakes = self.add_or_keep(self.check_facts(facts), true, Some(guard))?;
-        // A repair must be able to name a lost roster, of which this is the only copy.
-        if facts.iter().any(|fact| fact.as_roster().is_some()) {
-            self.store().flush_soon();
-        }
-        Ok(intakes)
+        self.add_or_keep(self.check_facts(facts), true, Some(guard))
     }
 
     fn add_or_keep(&self, checked: CheckedFacts, are_own: bool, guard: Option<Guard>) -> Result<Vec<Intake>> {

@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 
 TEAM = "north/t"
@@ -51,7 +50,6 @@ class BelowAConflict(LostRemoval):
     def test_control_all_come_back(self):
         self.assertEqual(self.answer_once_the_last_are_back(3), "denied")
 
-    @known_issue(3420, "the first roster answers")
     def test_only_the_conflict_comes_back(self):
         self.assertNotEqual(self.answer_once_the_last_are_back(2), "allowed", "the first roster answers")
 

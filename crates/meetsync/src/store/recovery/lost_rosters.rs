@@ -71,7 +71,6 @@ impl View {
 }
 
 /// Visits the rosters of `index` that lie in the ascending places that are `lost`, or below an admin whose enrollment does.
-/// Of one signer's for one team it takes the first two of the highest such version.
 pub(super) fn visit(
     index: &Index,
     lost: &[Range<Position>],
@@ -86,15 +85,11 @@ pub(super) fn visit(
         }
         scan.advance()?;
     }
-    let (mut taken, mut scan) = (Vec::<RosterName>::new(), index.scan(&schema::rosters())?);
+    let mut scan = index.scan(&schema::rosters())?;
     while let Some((fields, at)) = scan.rest() {
         if is_lost(at) || !admins.is_empty() {
             let roster = RosterName::of_entry(fields).ok_or_else(malformed)?;
-            taken.retain(|it| (&it.team, &it.chain) == (&roster.team, &roster.chain));
-            let has_place =
-                taken.len() < 2 && taken.iter().all(|it| it.version == roster.version && *it != roster);
-            if has_place && (is_lost(at) || roster.chain.iter().any(|key| admins.contains(key))) {
-                taken.push(roster.clone());
+            if is_lost(at) || roster.chain.iter().any(|key| admins.contains(key)) {
                 visit(roster);
             }
         }

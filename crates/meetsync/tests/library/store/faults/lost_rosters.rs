@@ -1,7 +1,7 @@
 //! No older roster answers in the place of one that the disk has lost or declined.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Caps, Error, Settings, Staleness, WhenStale};
+use meetsync::{Caps, Device, Error, Settings, Staleness, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
@@ -147,7 +147,6 @@ fn and_one_that_the_device_has_just_signed_before_it_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
 fn and_one_that_no_table_lists_after_a_restart() {
     let net = Network::new();
     let rosters = versions(&net);
@@ -156,6 +155,47 @@ fn and_one_that_no_table_lists_after_a_restart() {
     let tablet = tablet.mended();
     meet_a_witness_with(&tablet, &[]);
     assert_eq!(version(&tablet, 1), None, "an older roster answers");
+}
+
+/// A peer brings a removal, and the device ends before any maintenance. Its record is then lost.
+fn version_after(end: fn(&Device)) -> Option<u64> {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], Settings::default());
+    tablet.take_from_peer(&rosters[1..]);
+    end(&tablet.device);
+    spoil(&tablet, &rosters[1]);
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, &[]);
+    version(&tablet, 1)
+}
+
+#[test]
+fn and_one_that_came_just_before_a_clean_stop() {
+    assert_eq!(version_after(Device::prepare_to_stop), None);
+}
+
+#[test]
+#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
+fn and_one_that_came_just_before_a_kill() {
+    assert_eq!(version_after(|_| {}), None, "an older roster answers");
+}
+
+#[test]
+fn and_one_below_conflicts_that_come_back_without_it() {
+    let net = Network::new();
+    let (team, rosters) = (&net.teams[1], versions(&net));
+    let rivals = |version| {
+        [net.roster(&team[0], version, team), net.root.roster(team[0].scope.as_str(), version, &[])]
+    };
+    let conflicts = Vec::from_iter((3..7).flat_map(rivals));
+    let tablet = tablet(&net, &[&rosters[..], &conflicts].concat());
+    conflicts.iter().chain(&rosters[1..]).for_each(|roster| spoil(&tablet, roster));
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, &conflicts);
+    assert_eq!(version(&tablet, 1), None);
+    meet_a_witness_with(&tablet, &rosters);
+    assert_eq!(version(&tablet, 1), Some(2));
 }
 
 #[test]
