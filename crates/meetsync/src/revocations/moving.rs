@@ -19,8 +19,8 @@ use crate::store::{Result, files, remove_if_there};
 /// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files there, in any release.
-const WITHOUT_REVOCATIONS: [&str; 7] =
-    [SEAL, MOVING, LAST_PATH, "at-rest", "awaited", "dropped-keys", "given-up"];
+const WITHOUT_REVOCATIONS: [&str; 8] =
+    [SEAL, MOVING, LAST_PATH, "acknowledged", "at-rest", "awaited", "dropped-keys", "given-up"];
 const MOVING: &str = "moving";
 /// The path under which a folder was last in use. It shows that the host has moved the folder itself.
 const LAST_PATH: &str = "last-path";

@@ -145,6 +145,7 @@ impl Store {
         packing: Option<&Progress>,
     ) -> Result<(View, Appender)> {
         let loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
+        self.notice_old_log(manifest, &loaded.1)?;
         if packing.is_none()
             && let Err(error) =
                 Progress::remove(&*self.disk).and_then(|()| manifest.remove_discarded(&*self.disk))
@@ -152,6 +153,19 @@ impl Store {
             tracing::warn!(%error, "could not tidy up after a compaction");
         }
         Ok(loaded)
+    }
+
+    /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
+    fn notice_old_log(&self, manifest: &mut Manifest, appender: &Appender) -> Result<()> {
+        const WHAT: &str = "this store is an old copy, and lacks facts that it had acknowledged";
+        if Head::end_known_to(self.options.second_disk.as_deref(), manifest.id) > appender.end() {
+            tracing::warn!("{WHAT}, so it must catch up again");
+            self.with_reserve(|| manifest.update(&*self.disk, Manifest::note_loss))
+                .map_err(|_| damaged(WHAT))?;
+            *self.manifest_cache.write() = ManifestCache::of(manifest);
+            appender.acknowledge_no_more();
+        }
+        Ok(())
     }
 }
 
@@ -197,7 +211,9 @@ pub(super) fn load(
         view.backfill_kinds()?;
     }
     let (head, is_sure) = Head::read(disk)?;
-    let mut appender = Appender::open(disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
+    let second_disk = options.second_disk.as_deref();
+    let mut appender =
+        Appender::open(disk, second_disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {
         return Err(damaged("the log is not the one that was acknowledged"));
     }
@@ -205,6 +221,9 @@ pub(super) fn load(
     let whole = appender.end() + unacknowledged.len() as u64;
     let written = manifest.segment + files::open(disk, &SEGMENTS.name(manifest.segment))?.size()?;
     if written > whole {
+        if Head::end_known_to(second_disk, manifest.id) > whole {
+            return Err(damaged("the log ends in part of a commit that was acknowledged"));
+        }
         check_torn(disk, manifest, whole..written, is_sure)?;
     }
     if !unacknowledged.is_empty() {

@@ -4,7 +4,6 @@ import shutil
 import unittest
 import zlib
 
-from known_issues import known_issue
 from test_lost_removals import LostRemoval
 
 
@@ -25,14 +24,12 @@ class DeclaredWithALoss(LostRemoval):
         self.alma.stop()
         self.assert_it_becomes_no_witness()
 
-    @known_issue(3422, "it is a witness")
     def test_release_0_2_0_has_written_the_manifest_since(self):
         self.lose(self.sign(self.alma.key))
         self.alma.stop()
         rewrite_as_release_0_2_0(self.alma.dir / "store/manifest")
         self.assert_it_becomes_no_witness()
 
-    @known_issue(3422, "it is a witness")
     def test_an_old_store_lacks_only_a_roster(self):
         backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
         self.sign(self.alma.key)

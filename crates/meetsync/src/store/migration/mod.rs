@@ -19,7 +19,7 @@ mod recheck;
 use std::sync::atomic::Ordering;
 
 use super::Store;
-use super::error::{Result, StoreError};
+use super::error::Result;
 use super::manifest::Manifest;
 
 impl Store {
@@ -34,11 +34,7 @@ impl Store {
             self.has_earlier_format.store(false, Ordering::Relaxed);
             Ok(())
         };
-        let claimed = match claim() {
-            Err(StoreError::Full) if self.release_reserve() => claim(),
-            claimed => claimed,
-        };
-        if let Err(error) = claimed {
+        if let Err(error) = self.with_reserve(claim) {
             tracing::debug!(%error, "could not yet give the store the format of this release");
         }
     }

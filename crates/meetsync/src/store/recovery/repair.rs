@@ -101,7 +101,8 @@ impl Store {
         manifest.remove_other_tables(disk, read_progress(&manifest).as_ref())?;
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
-        let acknowledged = written.max(manifest.indexed);
+        let known = Head::end_known_to(self.options.second_disk.as_deref(), manifest.id);
+        let acknowledged = written.max(manifest.indexed).max(known);
         let mut segments = self.segments(manifest.network, acknowledged)?;
         // Read it again, since segments may have moved.
         let earlier = read_progress(&manifest);

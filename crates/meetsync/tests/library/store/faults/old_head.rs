@@ -5,7 +5,7 @@ use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give};
 
-use super::support::{BEYOND_CORRECTION, LOG, Tablet, find};
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
 
 /// It takes three rosters, one at a time. Then the `old` files are put back, and `harm` gets the log and a place in
 /// the roster with that `index`. Returns how many it still holds, and whether it counts as caught up.
@@ -60,12 +60,32 @@ fn control_a_write_that_is_torn_at_any_step_is_no_loss() {
     }
 }
 
-/// These are the very files that a power loss can leave, in the first of those commits.
+/// The store's files are the very ones that a power loss can leave, in the first of those commits.
 #[test]
-#[should_panic(expected = "it has not noticed")] // Known issue: bug 85.
 fn a_loss_is_noticed_though_every_copy_of_the_head_is_old() {
     let (held, is_caught_up) = after(&["head", "acknowledged"], 0, |log, at| log.truncate(at));
     assert!(held == 3 || !is_caught_up, "it has not noticed");
+}
+
+#[test]
+fn so_is_a_blank_sector_and_a_spoilt_last_record() {
+    let old = ["head", "acknowledged"];
+    assert!(!after(&old, 1, |log, at| log[at..].fill(0)).1);
+    assert_eq!(after(&old, 2, |log, at| log[at] ^= BEYOND_CORRECTION), (2, false));
+    assert_eq!(after(&old, 2, |log, at| log[at] ^= 1), (3, true));
+}
+
+#[test]
+fn an_old_store_that_lacks_only_a_roster_catches_up_once_and_needs_no_repair() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let before = tablet.store.image();
+    give(&tablet.device, &[net.roster(&net.teams[1][0], 1, &[])]);
+    tablet.store.restore(before);
+    let tablet = tablet.restart();
+    assert!(!tablet.device.status().unwrap().caught_up && tablet.device.declare_current().is_err());
+    dock(&tablet.device, &net.device(&net.root, &[]));
+    assert!(tablet.restart().device.status().unwrap().caught_up);
 }
 
 #[test]
