@@ -42,13 +42,28 @@ impl Platform {
     /// start names another folder, or none. If it cannot follow, that start fails.
     pub fn with_never_restored(folder: &Path, never_restored: &Path) -> io::Result<Self> {
         let disk = Arc::new(Folder::lock(folder)?);
-        let second = follow(&Pointer::of(folder)?, never_restored, |place| {
-            SecondFolder::lock_apart_from(folder, place).map_err(|error| {
-                io::Error::new(error.kind(), format!("never_restored is {}: {error}", place.display()))
-            })
-        })?;
+        let second =
+            follow(&Pointer::of(folder)?, never_restored, |place| lock_never_restored(folder, place))?;
         Ok(Self { second_disk: Some(second), is_never_restored: true, ..Self::on(disk) })
     }
+
+    /// Fails if the store in `folder` could not take `never_restored` for its second disk. The store may be open, and
+    /// nothing is moved.
+    pub fn check_never_restored(folder: &Path, never_restored: &Path) -> io::Result<()> {
+        let pointer = Pointer::of(folder)?;
+        let in_use = pointer.read()?.map_or_else(|| resolved(&pointer.default), |place| place.folder);
+        if resolved(never_restored) != in_use {
+            let second = lock_never_restored(folder, never_restored)?;
+            second.create(MOVING).and_then(|_| second.remove(MOVING))?;
+        }
+        Ok(())
+    }
+}
+
+fn lock_never_restored(store: &Path, place: &Path) -> io::Result<SecondFolder> {
+    SecondFolder::lock_apart_from(store, place).map_err(|error| {
+        io::Error::new(error.kind(), format!("never_restored is {}: {error}", place.display()))
+    })
 }
 
 /// Brings the second copy to `place`. The caller has locked the store.

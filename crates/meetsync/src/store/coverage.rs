@@ -48,6 +48,13 @@ impl Keep {
     pub(crate) fn covers(one: Option<&Self>, other: Option<&Self>) -> bool {
         one.is_none_or(|one| other.is_some_and(|other| other.0.iter().all(|scope| one.holds(scope))))
     }
+
+    pub(crate) fn require_no_less(wanted: Option<&Self>, held: Option<&Self>) -> Result<()> {
+        if Self::covers(wanted, held) {
+            return Ok(());
+        }
+        Err(StoreError::KeepsMore(held.map_or(vec![Scope::ALL], |held| held.scopes().to_vec())))
+    }
 }
 
 impl Manifest {
@@ -55,15 +62,14 @@ impl Manifest {
     ///
     /// It cannot be less: nobody would fetch the facts that the store has acknowledged outside it.
     pub(super) fn widen(&mut self, disk: &dyn Disk, wanted: Option<Keep>) -> Result<()> {
-        let held = self.coverage.keep.as_ref().map_or(vec![Scope::ALL], |held| held.scopes().to_vec());
-        match Keep::covers(wanted.as_ref(), self.coverage.keep.as_ref()) {
-            _ if wanted == self.coverage.keep => Ok(()),
-            false => Err(StoreError::KeepsMore(held)),
-            true => self.update(disk, |manifest| {
-                (manifest.caught_up, manifest.coverage.keep) = (false, wanted);
-                manifest.unconfirmed_branch = Some(Subtree::default());
-            }),
+        if wanted == self.coverage.keep {
+            return Ok(());
         }
+        Keep::require_no_less(wanted.as_ref(), self.coverage.keep.as_ref())?;
+        self.update(disk, |manifest| {
+            (manifest.caught_up, manifest.coverage.keep) = (false, wanted);
+            manifest.unconfirmed_branch = Some(Subtree::default());
+        })
     }
 }
 

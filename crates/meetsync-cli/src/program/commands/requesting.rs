@@ -176,7 +176,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         last => last,
     };
     // All that can be refused comes before the first revocation.
-    folder.config()?;
+    folder.check_config(&status.keep)?;
     let new = own_key::new_secret()?;
     let (file, mut made) = (folder.next_key_file(&new)?, request(&new)?);
     if context.embedded.get().is_none() && client.status()?.lacks_passphrase {

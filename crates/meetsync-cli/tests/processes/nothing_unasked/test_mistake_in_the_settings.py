@@ -2,8 +2,7 @@
 
 import unittest
 
-from known_issues import known_issue
-from support import ERROR, ProcessTest
+from support import ERROR, ProcessTest, comes_to_hold
 
 
 class MistakeSinceTheStart(ProcessTest):
@@ -26,11 +25,31 @@ class MistakeSinceTheStart(ProcessTest):
         self.assertIn("config.toml", reply["error"]["message"])
         self.assert_it_runs_as_before()
 
-    @known_issue(3305, "200 != 400")
     def test_so_is_one_into_a_folder_that_cannot_be_used(self):
         (self.tablet.dir / "config.toml").write_text('find_peers = false\nnever_restored = "store/inside"\n')
         self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 400)
         self.assert_it_runs_as_before()
+
+    def test_a_move_with_a_narrower_keep_is_refused(self):
+        (self.tablet.dir / "config.toml").write_text('find_peers = false\nkeep = ["north"]\n')
+        admin = self.root.sponsor("admin", "--role", "admin", "--scope", "north")
+        self.tablet.meet(self.root)
+        moved = self.tablet.run("join", admin.ok("invite")["invitation"], "--yes")
+        self.assertEqual(moved.returncode, ERROR)
+        self.assertIn("keep", moved.stderr)
+        self.assert_it_runs_as_before()
+
+    def test_control_a_restart_into_a_usable_folder_and_another_with_the_same(self):
+        (self.tablet.dir / "config.toml").write_text('find_peers = false\nnever_restored = "apart"\n')
+        self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 200)
+        self.assertTrue(comes_to_hold(lambda: (self.tablet.dir / "apart/seal").exists() and self.is_up()))
+        self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 200)
+
+    def is_up(self):
+        try:
+            return self.tablet.api("GET", "/v1/status")[0] == 200
+        except OSError:
+            return False
 
     def test_a_move_is_refused_before_it_erases_the_key(self):
         admin = self.root.sponsor("admin", "--role", "admin")

@@ -162,7 +162,7 @@ fn with_earlier_keys(
 /// Has the daemon start again, and so read its key and settings anew.
 #[utoipa::path(post, path = "/v1/restart", responses((status = OK, body = Object)))]
 pub async fn restart(State(node): Shared) -> Reply {
-    if let Err(error) = node.folder.config() {
+    if let Err(error) = node.folder.check_config(&node.device.keep()) {
         return Err(ErrorCode::BadRequest
             .because(format!("it goes on running, since it could not start again: {error}"))
             .into());
