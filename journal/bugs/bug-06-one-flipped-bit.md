@@ -70,3 +70,9 @@ A second check agrees with three replaced tests. With one bit, the two of format
 `nor_does_one_right_behind_wider_damage` in `only_copies.rs` flips a bit in each byte of such a record. It costs a repair up to 33 KB of reading for each stretch of damage, and ends after the ninth in a segment, as the other search slows down there. A record with wider damage on both sides is still lost.
 
 **Open:** `compact` deletes a segment with a sector that is [set aside](bug-90-a-bad-sector.md), and might return. To refuse would let one dead sector stop all compaction, which is the only cure for some full subtrees. Keeping the old file and searching it later was not built. The marked test is `its_facts_come_back_with_it_after_a_compaction`.
+
+## A compaction keeps that file
+
+**Fixed.** A compaction leaves the segment with such a sector on the disk, and the earlier ones, whose cards it needs. No manifest names them. When the sector can be read again a repair begins as before, and that reads every file of the log that it finds. The test is unmarked.
+
+**Cost:** on such a device, that compaction frees allowances and no disk. It even adds a copy of what stays. Any later repair brings the cut-off facts of those files back, until the next compaction. `provision` replaces the whole store, and still gives the sector up.

@@ -60,3 +60,10 @@ A conversion now verifies every fact once, which costs about as much as an audit
 
 **That search was built and measured,** on the frozen store of format 13. It found no hidden record among its 29. After one fact of 291 bytes in which a thief quotes a record of its own, it found one, with no bit flipped. So any thief could make every store that took its fact before the upgrade look damaged.
 It took 0.3 to 0.4 ms, seven to nine times as long as reading those 7 KB, in one run on a busy server. Whether a thief can sign all the records of a planned flip is still not known.
+
+## The rewrite keeps what is hidden
+
+**Fixed.** The mistake was to take a hidden record for damage. A rewrite of the log now searches inside each record of an earlier format, and takes the well-signed ones along (`hidden_in`, in `store/compaction/sieve.rs`).
+Their flags count for nothing: a revocation must prove itself, and any other fact is pending until it is judged. So a thief who quotes a record gains only a fact that it could have sent, no larger than the one that it has paid for.
+
+`rewriting_the_log_keeps_the_records_that_lie_inside_a_thiefs_and_judges_them` stages what such a flip would leave. It costs the search measured above, once for each store of format 12 or 13. Until there is room for the rewrite, the hidden records are not lost, but not in force either.

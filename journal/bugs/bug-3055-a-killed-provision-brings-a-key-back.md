@@ -8,6 +8,6 @@ The library filled the live folder, and only the program staged its store. Now t
 
 To refuse in `open` would have stopped, for good, an app that opens whatever folder it finds.
 
-**Cost.** Two syncs for each provisioning, and a listing at each start. A half store that 0.2.0 has left is not noticed.
+**Cost.** Two syncs for each provisioning, and a listing at each start. A half store that 0.2.0 has left is not noticed, and one that it [has used](bug-3304-a-used-half-store-is-discarded.md) stays.
 
 The tests are in `nothing_lost/cut_provisioning.rs`.

@@ -1,6 +1,6 @@
 # Bug 3420: a lost removal is not awaited below a lost conflict
 
-**Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), of which it is a rest. **Open.**
+**Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), of which it is a rest. **Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,12 @@ An admin removed a member in version 2, and then signed version 3 twice. A gate 
 
 ## Cause
 
-The repair names only a signer's highest lost version of a team (`store/recovery/lost_rosters.rs`). The list keeps only two rosters for each, so by reading a full disk has the same gap. But a version in conflict gives way to the one below it.
+The repair named only a signer's highest lost version of a team (`store/recovery/lost_rosters.rs`). The list kept only two rosters for each, so by reading a full disk had the same gap. But a version in conflict gives way to the one below it.
 
-## Why it is open
+## Fix
 
-No fix was built. One more place only moves the gap, since that version can be in conflict too. The fix to try is one entry for a range of versions, which ends when the highest of them that is not in conflict is back.
+The repair names every lost roster, and its special case is deleted. In the list a signer's highest two for a team keep their places, and the lower ones share what is left of the 4,096. One that lies below the version in force stops nothing, as before.
 
-## Test
+`test_only_the_conflict_comes_back` is unmarked. `and_one_below_conflicts_that_come_back_without_it` has four conflicts of two signers.
 
-`test_only_the_conflict_comes_back` in `test_lost_removals.py` is marked.
+**Cost:** a longer list after damage or a full disk, within the same cap. Beyond 4,096 lost rosters the lowest versions are not awaited, as none is after a wipe.

@@ -1,6 +1,6 @@
 # Bug 3422: `declare-current` still confirms some stores that have lost a roster
 
-**Found by** [an independent check](../gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Open.**
+**Found by** [an independent check](../gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Fixed.**
 
 ## How it shows
 
@@ -13,10 +13,11 @@ The operator wrongly says that the folder was only moved. The store then becomes
 
 The mark of a loss is a last field of the manifest, which 0.2.0 neither writes nor keeps. And the second copy has only revocations, so an old store that lacks none looks like one that was moved.
 
-## Why it is open
+## Fix
 
-No fix was built. For the first case, a manifest that has not caught up and lacks that field could count as a loss. Whoever moved a folder under 0.2.0 would then need `--handed-in-again` too. For the second, the second copy would have to note how far the log had got after each roster.
+A manifest that has lost its past, and lacks that field, counts as a loss. And [the second folder now knows how long the log was](bug-85-an-old-head-hid-a-loss.md#a-copy-in-the-second-folder), so an old store shows as one.
 
-## Test
+Both tests in `test_declared_with_a_loss.py` are unmarked. CI has no program of 0.2.0, so the first takes that field off by hand.
 
-Two in `test_declared_with_a_loss.py` are marked. CI has no program of 0.2.0, so the first takes that field off by hand. The real 0.2.0 gave the same result.
+**Cost:** whoever moved a folder under an earlier release, and has not caught up since, needs `--handed-in-again` too.
+If both folders are put back, their files are those of a device that was moved at that time, and the operator's word is all there is.

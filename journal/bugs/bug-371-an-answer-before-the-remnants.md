@@ -92,3 +92,13 @@ The simulator's and the history checker's judges allow `fact_awaited` after dama
 **The second holds.** The device cannot tell a lost removal from a harmless roster, nor a destroyed copy from one that is far away. If no admin of that team signs again, an endless wait stops an honest device for good. With the end it answers as its witness does.
 
 A third case is not forced either: [a removal below a lost conflict](bug-3420-a-removal-below-a-lost-conflict.md).
+
+## Every roster is flushed
+
+**Partly fixed.** A flush is now due whenever the memtable has a roster, whoever signed it, also after a restart. That replaces the special case for the device's own. A clean stop makes that flush itself.
+`and_one_that_no_table_lists_after_a_restart` is unmarked, and `and_one_that_came_just_before_a_clean_stop` is new.
+
+**Cost:** a meeting that brings a roster is followed by a flush: a table of at least 27 KB, its card file and the manifest, and their share of the merges. An admin's thief can cause one for each commit. No answer waits for it.
+
+**Open:** a kill between the commit and its flush, and the loss of that very record before the next start. The marked test is `and_one_that_came_just_before_a_kill`. On a disk that is down to its reserve, the flush waits for room.
+To close that gap, each such commit would have to wait for its flush, which was not built.

@@ -45,3 +45,15 @@ The changed tests reach the same code as before, and assert the same.
 One write can hold several commits, so a power cut that kept only its later pages cost a meeting too. That was [bug 2151](bug-2151-a-power-cut-counted-as-damage.md), and a blank sector there now passes for a power cut.
 
 **Left:** a cut log behind three old heads, as above. So is a spoilt last record with only one commit behind it, which looks like one torn commit.
+
+## A copy in the second folder
+
+**Fixed,** unless the second folder is old too. Each commit now writes those 24 bytes there as well. If they are ahead of the log at a start, the device has lost facts.
+With bytes behind the last whole commit that is damage, and the repair keeps what is intact. With none, the manifest notes the loss, and there is no repair. The copy is then set back, so that catching up ends the refusal. No thief and no power cut can put it ahead.
+
+`a_loss_is_noticed_though_every_copy_of_the_head_is_old` is unmarked. Beside it are blank and spoilt ends, and a whole old store.
+
+**Cost:** one more write for each commit, and no sync. A lone founder who puts an older `store/` back needs `--handed-in-again`, as after any other loss.
+
+**What is left is forced.** Let every file but the log, in both folders, be as before a commit, and the log end within it. In one history that commit was acknowledged, and four copies went back. In the other the power failed during its first write. The files are the same.
+To refuse in the first is to refuse after each such power cut, and devices that all lose power in one meeting would then have no witness for good. A power cut can make the two unsynced copies old, so it takes that, an old `head` and damage to the log. A third sync in each commit would narrow it to an old second folder.
