@@ -1,6 +1,7 @@
 //! Behind an old head, damage to the log looks like a write that was torn before it was acknowledged.
 
 use meetsync::Settings;
+use meetsync::platform::MemoryDisk;
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give};
@@ -89,6 +90,33 @@ fn an_old_store_that_lacks_only_a_roster_catches_up_once_and_needs_no_repair() {
 }
 
 #[test]
+fn control_the_second_folder_shows_no_loss_after_a_snapshot_a_compaction_a_repair_or_a_failed_commit() {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[net.depose(3)], Settings::default());
+    let steps: [&dyn Fn(&Tablet); 5] = [
+        &|it| it.flip(it.log().len() - 20, 1),
+        &|it| it.device.snapshot(&MemoryDisk::default()).unwrap(),
+        &|it| assert!(it.device.compact(&mut |_, _| {}).unwrap().dropped_facts > 0),
+        &|it| {
+            it.store.fail_after(3, DiskFault::Error);
+            it.device.add_facts(&net.filler(3)).unwrap_err();
+            it.store.stop_failing();
+        },
+        &|it| {
+            it.copy.fail_after(0, DiskFault::Error);
+            it.device.add_facts(&net.filler(3)).unwrap();
+            it.copy.stop_failing();
+        },
+    ];
+    for (number, step) in steps.iter().enumerate() {
+        give(&tablet.device, &net.filler(3));
+        step(&tablet);
+        tablet = tablet.mended().restart();
+        assert!(tablet.device.status().unwrap().caught_up, "after step {number}");
+    }
+}
+
+#[test]
 fn whole_commits_behind_a_spoilt_one_are_kept_though_every_copy_of_the_head_is_old() {
     assert_eq!(after(&["head", "acknowledged"], 0, |log, at| log[at] ^= BEYOND_CORRECTION), (2, false));
 }
@@ -114,7 +142,7 @@ fn a_power_cut_that_loses_any_one_sector_of_a_write_of_many_commits_is_no_damage
     const SECTOR: usize = 512;
     let net = Network::new();
     let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
-    let before = tablet.store.image();
+    let (before, copy) = (tablet.store.image(), tablet.copy.image());
     let team = &net.teams[1];
     (1..=20).for_each(|version| give(&tablet.device, &[net.roster(&team[0], version, team)]));
     let (start, log) = (before[LOG].len(), tablet.store.image()[LOG].clone());
@@ -124,6 +152,7 @@ fn a_power_cut_that_loses_any_one_sector_of_a_write_of_many_commits_is_no_damage
         torn[start.max(sector * SECTOR)..log.len().min((sector + 1) * SECTOR)].fill(0);
         image.insert(LOG.into(), torn);
         tablet.store.restore(image);
+        tablet.copy.restore(copy.clone());
         tablet = tablet.mended();
         let status = tablet.device.status().unwrap();
         assert!(status.caught_up && status.mended.is_none(), "sector {sector}: {:?}", status.mended);

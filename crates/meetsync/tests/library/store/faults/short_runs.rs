@@ -145,13 +145,14 @@ fn damage_between_two_runs_costs_no_more_than_its_own_bytes_and_is_noticed() {
     let (tablet, facts) = without_index(&net, 600);
     let (mut tablet, is_done) = run_for(tablet, 70, DiskFault::Kill);
     assert!(!is_done && !tablet.files("progress").is_empty() && !tablet.files("index-").is_empty());
-    let half_done = tablet.store.image();
+    let (half_done, copy) = (tablet.store.image(), tablet.copy.image());
     let names =
         [tablet.files("index-"), tablet.files("cards-"), vec!["progress".into(), LOG.into()]].concat();
     for name in names {
         let len = half_done[&name].len();
         for (at, is_cut) in itertools::iproduct!([len / 10, len / 2, len - 1], [false, true]) {
             tablet.store.restore(half_done.clone());
+            tablet.copy.restore(copy.clone());
             tablet.store.corrupt(&name, |bytes| if is_cut { bytes.truncate(at) } else { bytes[at] ^= 1 });
             tablet = tablet.restart();
             maintain(&tablet.device);
