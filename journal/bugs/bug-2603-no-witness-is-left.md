@@ -10,3 +10,8 @@ The simulator's fleets have two to six devices and many faults, so it is common 
 No fix was tried. The brief forbids the plain one, since a node with an old disk may not vote before it has caught up.
 
 The marked test is `a_device_that_has_kept_a_copy_needs_no_operator`.
+
+## A run of real daemons, traced
+
+In a run of the part `handovers`, faults took the past of all five whole devices, and the partial ones could catch none up. The recorder provisioned a coordinator from the founder's snapshot. The other four caught up from it within two seconds, but doubted the founder's branch, in which that one witness lay.
+So a second device, which had lost only its store, was provisioned too. That is this bug, followed by [2602](bug-2602-witnesses-of-one-branch-need-an-operator.md).

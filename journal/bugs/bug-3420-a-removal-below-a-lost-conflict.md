@@ -17,3 +17,4 @@ The repair names every lost roster, and its special case is deleted. In the list
 `test_only_the_conflict_comes_back` is unmarked. `and_one_below_conflicts_that_come_back_without_it` has four conflicts of two signers.
 
 **Cost:** a longer list after damage or a full disk, within the same cap. Beyond 4,096 lost rosters the lowest versions are not awaited, as none is after a wipe.
+A full disk adds lower versions only until 16 rosters are listed, since a first version of the fix let a thief's eat into the reserve. With more declined than that, the gap stays there.
