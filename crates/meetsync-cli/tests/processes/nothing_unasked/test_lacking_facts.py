@@ -295,6 +295,7 @@ class DeclaringCurrent(TwoRegions):
         flipped = bytearray(log.read_bytes())
         flipped[50] ^= 1
         log.write_bytes(flipped)
+        self.root.run("audit")
         self.assertFalse(self.root.ok("status")["caught_up"])
         self.root.ok("declare-current", "--yes")
 
