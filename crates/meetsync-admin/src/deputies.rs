@@ -23,7 +23,7 @@ const MAX_ADMINS: usize = 4096;
 pub struct HandoverNeeds {
     /// The coordinators, this device or admins that it has enrolled, with whom the admin of a narrower scope would fall.
     pub without_deputy: Vec<Key>,
-    /// The others among them who have signed a roster that their deputy has not copied.
+    /// The others among them who have signed a roster or a raise that their deputy has not copied.
     #[serde(default)]
     pub ahead_of_deputy: Vec<Key>,
     /// Whether facts of this device's were cut off before it had followed a handover: see [`Device::plan_late_copy`].
@@ -48,7 +48,10 @@ pub fn handover_needs(device: &Device) -> Result<HandoverNeeds, Error> {
         };
         match deputies_of(&trust, &chain, &scope)? {
             None => needs.without_deputy.push(*coordinator),
-            Some(deputies) if is_ahead(&trust, &chain, &scope, &deputies, device.highest_to_follow())? => {
+            Some(deputies)
+                if has_raised_alone(&trust, &chain, &deputies)?
+                    || is_ahead(&trust, &chain, &scope, &deputies, device.highest_to_follow())? =>
+            {
                 needs.ahead_of_deputy.push(*coordinator);
             }
             Some(_) => {}
@@ -77,6 +80,18 @@ fn deputies_of(trust: &Trust, chain: &Subtree, scope: &Scope) -> Result<Option<H
         deputies.extend(lasting.into_iter().map(|grant| grant.chain));
     }
     Ok(Some(deputies))
+}
+
+/// An allowance holds for one chain, and a team stops at the lowest of its chains'.
+fn has_raised_alone(trust: &Trust, chain: &Subtree, deputies: &HashSet<Subtree>) -> Result<bool, Error> {
+    for admin in admins_below(trust, chain)?.iter().filter(|admin| admin.allowance_mb > 0) {
+        for grant in trust.live_grants(&admin.key)?.iter().filter(|grant| deputies.contains(&grant.chain)) {
+            if trust.view().entitlement(&grant.subtree())?.stated_mb < admin.allowance_mb {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Whether her last roster of some team has no copy. `status` must stay quick, so a team's history is read only if none

@@ -30,7 +30,7 @@ pub struct HandoverStatus {
 pub struct HandoverNeeds {
     /// The coordinators, this device or admins that it has enrolled, with whom the admin of a narrower scope would fall.
     pub without_deputy: Vec<Key>,
-    /// The others among them who have signed a roster that their deputy has not copied.
+    /// The others among them who have signed a roster or a raise that their deputy has not copied.
     pub ahead_of_deputy: Vec<Key>,
     /// Whether `plan_late_copy` has anything to show.
     pub has_late_copy: bool,

@@ -66,7 +66,7 @@ pub fn needs(names: &KeyNames, needs: &HandoverNeeds) -> impl Iterator<Item = St
     });
     let ahead = (!needs.ahead_of_deputy.is_empty()).then(|| {
         format!(
-            "The deputy has not copied all the rosters of {}. Revoking such a coordinator would undo\n\
+            "The deputy has not copied all the rosters or raised allowances of {}. Revoking such a coordinator would undo\n\
              them, and her removals too. The deputy should run `meetsync deputy accept` again.",
             describe::some(names, &needs.ahead_of_deputy, usize::MAX)
         )
