@@ -96,6 +96,7 @@ impl From<Error> for ApiError {
                 | CallerError::NotDisputed { .. }
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
+                | CallerError::FallenGuardian(_)
                 | CallerError::OwnScopeNotKept(_)
                 | CallerError::UnfitSponsor(_)
                 | CallerError::RootCannotMove

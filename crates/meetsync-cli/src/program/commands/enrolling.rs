@@ -221,6 +221,14 @@ pub fn raise_allowance(
         .map_err(|error| describe::offer_override(context, error))?;
     context.output.result(&enrollment, &describe::body(&enrollment.body))?;
     context.output.advise("Other devices learn of it as they meet.");
+    let chains = context.client()?.explain(request.key, None)?.chains;
+    let sponsors = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last_chunk());
+    for other in sponsors.map(|[sponsor, _]| sponsor.key).unique().filter(|key| *key != enrollment.author) {
+        tracing::warn!(
+            "{} sponsors that key too, and must ALSO raise its allowance, or its teams stop at the lower one",
+            context.names().label(&other)
+        );
+    }
     Ok(Exit::Yes)
 }
 
@@ -314,9 +322,24 @@ fn check_is_new(context: &Context, args: &Enroll, key: &Key, review: &RequestRev
     }
 }
 
+/// The scopes in which this device, with the key `own`, may enroll and sign rosters. It fails if there is none.
+pub fn admin_scopes(context: &Context, own: Key) -> Result<Vec<Scope>> {
+    let chains = context.client()?.explain(own, None)?.chains;
+    let grants = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
+    let scopes = grants.filter(|own| own.role == Role::Admin).map(|own| own.scope.clone()).collect_vec();
+    if scopes.is_empty() {
+        return Err(meetsync::Error::Caller(CallerError::NotEntitled).into());
+    }
+    Ok(scopes)
+}
+
 /// Checks the team before anything is signed, since the enrollment cannot be taken back.
 fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&OldKey>) -> Result<()> {
     let Some(team) = &args.team else { return Ok(()) };
+    if !admin_scopes(context, request.sponsor)?.iter().any(|own| own.holds(team)) {
+        context.output.advise(&format!("This device is no admin of {team}, so nothing was signed."));
+        return Err(meetsync::Error::Caller(CallerError::NotEntitled).into());
+    }
     if let Some(dispute) = Dispute::of(context, team)? {
         return Err(dispute.refusal());
     }

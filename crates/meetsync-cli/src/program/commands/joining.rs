@@ -57,6 +57,11 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
 
 pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> Result<Exit> {
     let (identity, guardians) = (context.folder.identity()?, resolve(context, guardians)?);
+    if !guardians.keys.is_empty() {
+        for guardian in context.client()?.summaries(&guardians.keys)? {
+            guardian.standing.check_may_guard(guardian.key)?;
+        }
+    }
     let (network, sponsor) = (identity.charter.id(), identity.signer.key());
     let invitation = Invitation::new(&identity.charter, &*identity.signer, guardians)?.to_text();
     context

@@ -2,6 +2,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Scope};
+use meetsync::ticket::Nickname;
 use meetsync::{InForce, Standing};
 use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
@@ -12,7 +13,7 @@ use serde::Serialize;
 
 use super::settling::Dispute;
 use super::{Context, describe, listing};
-use crate::args::{RosterChangeArgs, RosterSigning};
+use crate::args::{KeyName, RosterChangeArgs, RosterSigning};
 use crate::failure::{Exit, Failure, Result};
 
 pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit> {
@@ -146,9 +147,9 @@ pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result
 
 pub fn remove(
     context: &Context,
-    RosterChangeArgs { team, keys, signing }: &RosterChangeArgs,
+    RosterChangeArgs { team, keys: typed, signing }: &RosterChangeArgs,
 ) -> Result<Exit> {
-    let keys = context.keys(keys)?;
+    let keys = context.keys(typed)?;
     change(context, team, None, *signing, &keys, |view| {
         let mut members = members(view.roster.clone());
         let left_out = first_unsettled(context, team)?.map(|flag| flag.left_out).unwrap_or_default();
@@ -160,7 +161,29 @@ pub fn remove(
         }
         members.retain(|key| !keys.contains(key));
         Ok(members)
-    })
+    })?;
+    let mut is_off = true;
+    for (KeyName(name), key) in typed.iter().zip(keys).filter(|(name, _)| name.0.parse::<Nickname>().is_ok())
+    {
+        is_off &= !tell_if_still_listed(context, team, name, key)?;
+    }
+    Ok(Exit::of(is_off))
+}
+
+/// A nickname stands for a device, but follows a new key only where that was enrolled. A thief can name anyone's key as
+/// its next, so a person decides about that one.
+fn tell_if_still_listed(context: &Context, team: &Scope, nickname: &str, old: Key) -> Result<bool> {
+    let listed = members(in_force(context, team)?);
+    let mut later = context.client()?.later_keys(old)?.keys;
+    later.retain(|new| listed.contains(new));
+    for new in &later {
+        tracing::warn!(
+            "`{nickname}` is an old key, which is now off the roster. Its device has asked for a NEW KEY, which is STILL \
+             LISTED: {}\nIf that is the same device, run `meetsync roster remove {team} {new:.16}`.",
+            context.names().full_label(new)
+        );
+    }
+    Ok(!later.is_empty())
 }
 
 /// This works when the device is stale. Signing is what refuses then.

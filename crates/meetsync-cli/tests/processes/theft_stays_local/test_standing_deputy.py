@@ -48,6 +48,19 @@ class StandingDeputy(Region):
         self.assertEqual(answers, [YES, YES, NO, NO])
         self.assertFalse(self.alma.ok("status")["has_late_copy"])
 
+    def test_a_raise_names_the_deputy_who_must_raise_too(self):
+        def raised(megabytes):
+            return self.dana.run("--json", "allowance", "raise", self.alma.key, megabytes).stderr
+
+        self.assertNotIn("ALSO", raised("100"))
+        self.stand_in_for(self.alma)
+        self.assertRegex(raised("128"), f"{self.omar.key[:8]}.*must ALSO raise")
+        self.assertEqual(self.dana.ok("status")["ahead_of_deputy"], [self.dana.key])
+        self.gather(self.alma)
+        sign_as_shown(self.omar, "deputy", "accept", self.dana.key)
+        self.gather(self.alma)
+        self.assertEqual(self.dana.ok("status")["ahead_of_deputy"], [])
+
     def test_status_says_who_has_none(self):
         only_dana = [[self.dana.key], [self.dana.key], []]
         self.assertEqual(self.without_deputy(), only_dana)

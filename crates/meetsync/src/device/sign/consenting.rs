@@ -4,10 +4,10 @@
 //! even if it is never used. So a device joins, moves and is promoted with a fresh key, which has nothing to
 //! lose. The key of an open device has already consented once, and does so again only under the rules here.
 
-use crate::device::{Device, Error, WhenStale};
+use crate::device::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Consent, Guardians, Key, Role};
 use crate::ticket::Invitation;
-use crate::trust::{Grant, Trust};
+use crate::trust::{Grant, Standing, Trust};
 
 /// Why a device's key does not consent to another sponsor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,11 +41,29 @@ pub enum ConsentRefusal {
     UnfitSuccessor,
 }
 
+impl Standing {
+    /// Guardians are for good. A revoked one's vote is its thief's, and a rescue erases a cut-off one. They may be
+    /// unknown, since a team is named before it joins.
+    #[doc(hidden)]
+    pub fn check_may_guard(self, guardian: Key) -> Result<(), Error> {
+        match self {
+            Self::Revoked | Self::CutOff => Err(CallerError::FallenGuardian(guardian).into()),
+            Self::Trusted | Self::Unknown => Ok(()),
+        }
+    }
+}
+
 impl Device {
-    /// An invitation to join under this key, good for any number of devices. It proposes `guardians`.
+    /// An invitation to join under this key, good for any number of devices. It proposes `guardians`, of which none may
+    /// be revoked or cut off.
     pub fn invite(&self, guardians: Guardians) -> Result<Invitation, Error> {
         self.check_process()?;
+        self.check_guardians(&guardians)?;
         Ok(Invitation::new(self.charter(), &*self.0.identity.signer, guardians)?)
+    }
+
+    pub(in crate::device) fn check_guardians(&self, guardians: &Guardians) -> Result<(), Error> {
+        guardians.keys.iter().try_for_each(|key| self.trust()?.standing(key)?.check_may_guard(*key))
     }
 
     /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below

@@ -156,9 +156,12 @@ impl Device {
             requests.iter().find(|whole| whole.request.consent == *consent).cloned().unwrap_or_else(bare)
         };
         let reviews = self.review_requests(&Vec::from_iter(keys.iter().map(request_of)))?;
-        for ((_, terms), review) in keys.iter().zip(reviews) {
+        for ((consent, terms), review) in keys.iter().zip(reviews) {
             review.check_not_revoked(terms.even_if_revoked)?;
             review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
+            if review.standing == Standing::Unknown {
+                self.check_guardians(&consent.guardians)?;
+            }
         }
         Ok(())
     }

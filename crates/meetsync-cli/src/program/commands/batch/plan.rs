@@ -5,16 +5,16 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use meetsync::fact::{Basis, Consent, Key, Label, NetworkId, Role, Roster, Scope};
+use meetsync::Standing;
+use meetsync::fact::{Basis, Consent, Key, Label, NetworkId, Roster, Scope};
 use meetsync::ticket::{Ticket, WholeRequest};
-use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 
 use super::sheet::{self, SheetRow};
-use crate::commands::{Context, describe};
+use crate::commands::{Context, describe, enrolling};
 use crate::failure::{Failure, Result};
 use crate::input;
 use crate::output::ProgressDisplay;
@@ -172,12 +172,7 @@ fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Re
 
 /// Every scope and team must lie within this admin's own.
 fn check_reach(context: &Context, own: Key, rows: &[SheetRow]) -> Result<()> {
-    let chains = context.client()?.explain(own, None)?.chains;
-    let grants = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
-    let scopes = grants.filter(|own| own.role == Role::Admin).map(|own| &own.scope).collect_vec();
-    if scopes.is_empty() {
-        return Err(meetsync::Error::Caller(CallerError::NotEntitled).into());
-    }
+    let scopes = enrolling::admin_scopes(context, own)?;
     let mistake = |row: &SheetRow| {
         let outside =
             row.scope.iter().chain(&row.team).find(|path| !scopes.iter().any(|own| own.holds(path)))?;
