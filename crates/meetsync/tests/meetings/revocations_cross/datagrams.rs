@@ -488,3 +488,30 @@ fn after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_spo
     let mut radio = sender.broadcast(256).unwrap();
     assert_eq!(revoked_within(ALL_TURNS, &mut radio, &hearer, &[stolen]), 1, "it never went whole");
 }
+
+fn assert_either_order_outlasts_a_second_sponsor(net: &Network, revoker: &Member) {
+    let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
+    let sender = net.device(&net.teams[1][3], &[net.revoke(revoker, tablet), net.depose(0)]);
+    for order in [[tablet, admin], [admin, tablet]] {
+        let hearer = net.device(&net.teams[2][3], &[]);
+        for key in order.map(Member::key) {
+            let heard = hearer.hear_datagram(&sender.datagram(&key, 235).unwrap().unwrap()).unwrap();
+            assert_eq!(heard, Heard::Revoked { key }, "it is dropped");
+        }
+        hearer.add_facts(&[net.enroll_again(&net.teams[1][0], tablet, Role::Device).enrollment()]).unwrap();
+        assert!(hearer.trust().unwrap().is_revoked(&tablet.key()).unwrap());
+    }
+}
+
+#[test]
+fn the_revocation_of_a_cut_off_key_is_taken() {
+    let net = Network::new();
+    assert_either_order_outlasts_a_second_sponsor(&net, &net.root);
+}
+
+#[test]
+#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
+fn also_if_the_fallen_admin_has_signed_it() {
+    let net = Network::new();
+    assert_either_order_outlasts_a_second_sponsor(&net, &net.teams[0][0]);
+}

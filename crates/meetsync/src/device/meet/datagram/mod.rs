@@ -1,8 +1,8 @@
 //! Sends revocations without a connection: each in one datagram, for any radio that can broadcast a hundred
 //! bytes.
 //!
-//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted. It is
-//! not a meeting, and makes no agreement.
+//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted, or is cut
+//! off and its signer trusted. It is not a meeting, and makes no agreement.
 
 mod broadcast;
 mod news;
@@ -19,6 +19,7 @@ use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Fact, Key};
 use crate::ingest::{Obstacle, Refusal};
 use crate::store::{self, View};
+use crate::trust::Standing;
 
 pub use broadcast::Broadcast;
 use packing::{PackedRevocation, UnpackOutcome};
@@ -30,7 +31,7 @@ use pieces::{Piece, Unfinished};
 #[serde(tag = "result", rename_all = "snake_case")]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Heard {
-    /// The key was trusted, and its revocation is now durable and in force.
+    /// The key was trusted or cut off, and its revocation is now durable and in force.
     Revoked {
         /// The key that it revokes.
         key: Key,
@@ -40,7 +41,7 @@ pub enum Heard {
         /// The key that it revokes.
         key: Key,
     },
-    /// It names an enrollment that is not held, or a key that is not trusted here. It changed nothing.
+    /// It names an enrollment that is not held, or neither its key nor its signer is trusted here. It changed nothing.
     UnknownKey,
     /// A holder of the members' secret made it, but it is no valid revocation. It changed nothing.
     Invalid,
@@ -152,6 +153,11 @@ impl Device {
         };
         let heard = match trust.revocation(&key)? {
             None if trust.looks_trusted(&key)? => self.hear_first(key, revocation.clone())?,
+            None if trust.standing(&key)? == Standing::CutOff
+                && trust.looks_trusted(&revocation.author())? =>
+            {
+                self.hear_orphan(key, &revocation)?
+            }
             None => Heard::UnknownKey,
             Some(stored) => {
                 let is_known = stored == revocation || self.0.substitutes.get(&key) == Some(bytes);
@@ -176,6 +182,17 @@ impl Device {
             // A meeting has revoked it, or cut it off, in the meantime.
             None if self.trust()?.is_revoked(&key)? => Ok(Heard::AlreadyRevoked { key }),
             None => Ok(Heard::UnknownKey),
+        }
+    }
+
+    /// A second sponsor can bring a cut-off key back, as in a handover.
+    fn hear_orphan(&self, key: Key, revocation: &Fact) -> Result<Heard, Error> {
+        let taken = self.0.ledger.take_orphans(std::slice::from_ref(revocation), &|| {})?;
+        match taken.new {
+            _ if taken.is_disk_full => Err(Error::Disk(DiskError::Full)),
+            1.. => Ok(Heard::Revoked { key }),
+            0 if self.trust()?.is_revoked(&key)? => Ok(Heard::AlreadyRevoked { key }),
+            0 => Ok(Heard::Invalid),
         }
     }
 
