@@ -6,9 +6,14 @@
 use std::time::Duration;
 
 use super::{Answer, AnswerContext, NoAnswer, Staleness};
-use crate::fact::{Date, Key};
+use crate::fact::{Date, Fact, Key};
 use crate::store::Subtree;
 use crate::trust::Grant;
+
+/// The orphans get one place in so many of a bulletin's, since any thief can make them.
+const ORPHANS_SHARE: usize = 16;
+/// Enough for those, also if each has many cosignatures.
+const ORPHAN_BYTES: usize = 512 << 10;
 
 impl AnswerContext<'_> {
     /// Adds the date to a `yes` by one of `grants`, or takes the yes back if that is older than was demanded.
@@ -80,7 +85,17 @@ impl AnswerContext<'_> {
         if unsure.iter().any(|subtree| subtree.holds(signer)) {
             return Ok(None);
         }
-        let mut keys = view.revoked_members_below(signer, view.caps().bulletin_keys)?;
+        // An orphan's key may have a live enrollment below `signer` that only others hold.
+        let room = view.caps().bulletin_keys;
+        let orphans = self.ledger.orphans_to_carry(ORPHAN_BYTES)?;
+        let mut keys =
+            Vec::from_iter(orphans.iter().filter_map(Fact::revoked_key).take(room / ORPHANS_SHARE));
+        // One that has been enrolled meanwhile is among the marks of a later view.
+        let view = self.ledger.store().view()?;
+        if !view.has_all_marks() {
+            return Ok(None);
+        }
+        keys.extend(view.revoked_members_below(signer, room - keys.len())?);
         keys.extend(
             unsure.iter().filter(|subtree| signer.holds(subtree)).filter_map(|subtree| subtree.last()),
         );

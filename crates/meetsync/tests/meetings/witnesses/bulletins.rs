@@ -265,3 +265,31 @@ fn a_coordinator_that_keeps_one_team_lists_the_thieves_of_all_and_calls_no_other
     let teams = fleet.regions.into_iter().flat_map(|region| region.teams).map(|it| it.team);
     assert_eq!(Vec::from_iter(teams), [kept]);
 }
+
+/// The root holds no live enrollment of the revoked keys: one is cut off there, and so many more are `unknown`.
+fn assert_orphans_are_listed(unknown: usize) {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let mut stolen = Vec::from_iter((0..unknown).map(|_| net.enroll(admin, Role::Device)));
+    stolen.push(net.enroll_again(admin, &net.teams[2][4], Role::Device));
+    let (root, depot) = (device(&net, &net.root), device(&net, &net.teams[20][4]));
+    give(&root, &[net.depose(2)]);
+    give(&root, &Vec::from_iter(stolen.iter().map(|one| net.revoke(admin, one))));
+    meet(&net, &root, &device(&net, &net.teams[23][5]));
+    give(&depot, &Vec::from_iter(stolen.iter().map(Member::enrollment)));
+    give(&depot, &root.sign_bulletins().unwrap());
+    meet(&net, &depot, &device(&net, &net.teams[23][5]));
+    assert!(date_of(&depot, &net.teams[0][4]).is_some());
+    assert!(stolen.iter().all(|one| date_of(&depot, one).is_none()), "one is cleared");
+}
+
+#[test]
+fn a_bulletin_lists_a_revoked_key_whose_live_enrollment_only_others_hold() {
+    assert_orphans_are_listed(1);
+}
+
+#[test]
+#[should_panic(expected = "one is cleared")] // Known issue: bug 4260.
+fn also_among_more_orphans_than_it_lists() {
+    assert_orphans_are_listed(300);
+}
