@@ -138,7 +138,8 @@ pub trait DeviceExt: Borrow<Device> {
         export::export_orphans(self.borrow())
     }
 
-    /// Revocations alone, as far as there is room. Each is in force on any device that is handed it.
+    /// Revocations alone, as far as there is room. Each is in force on any device that is handed it. Those of the
+    /// devices' earlier keys follow.
     fn export_urgent(&self, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
         export::export_urgent(self.borrow(), choice)
     }

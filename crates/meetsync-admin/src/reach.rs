@@ -44,8 +44,10 @@ pub fn reach(device: &Device, key: Option<Key>) -> Result<Vec<Reach>, Error> {
 }
 
 fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
-    let latest =
-        device.export_urgent(&UrgentChoice { keys: Vec::new(), max_bytes: REVOCATION_BYTES_READ })?;
+    let latest = crate::export::export_chosen(
+        device,
+        &UrgentChoice { keys: Vec::new(), max_bytes: REVOCATION_BYTES_READ },
+    )?;
     let (inspector, mut keys) = (device.inspect()?, Vec::new());
     let own = inspector.scope_of(&device.key())?;
     for (revocation, key) in latest.facts.iter().zip(latest.revoked) {

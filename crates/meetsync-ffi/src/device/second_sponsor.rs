@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Consent, Guardians, Key};
-use meetsync::ticket::{Request, Ticket};
+use meetsync::ticket::{Request, Ticket, WholeRequest};
 
 use super::Device;
 use super::signing::when_stale;
@@ -51,6 +51,8 @@ impl Device {
     ) -> Result<String> {
         let (network, sponsor) = (self.network(), invitation.sponsor());
         let consent = self.consent(invitation, owner, guardians, even_if_stale)?;
-        Ok(Request { network, sponsor, consent, name: None, rescue: None }.to_text())
+        let mut whole = WholeRequest::from(Request { network, sponsor, consent, name: None, rescue: None });
+        whole.keep_key(None);
+        Ok(whole.to_text())
     }
 }

@@ -35,7 +35,7 @@ impl Device {
         Ok(self.inner()?.is_genuine(&answer)?)
     }
 
-    /// The revocations of `keys`. Each is in force on any device that is handed it.
+    /// The revocations of `keys`, and of their devices' earlier keys. Each is in force on any device that is handed it.
     pub fn bundle(&self, keys: Vec<Key>) -> Result<String> {
         let export =
             self.inner()?.export_urgent(&UrgentChoice { keys: keys.clone(), ..Default::default() })?;

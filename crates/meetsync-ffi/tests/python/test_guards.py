@@ -1,7 +1,7 @@
 """An app is told and refused what the program is."""
 
 from meetsync import *
-from support import NetworkTest, Person, new_signer
+from support import NetworkTest, OpenSslKey, Person, new_signer
 
 TEAM = "north/t1"
 
@@ -40,6 +40,40 @@ class OtherKeys(Guards):
             self.assertEqual(self.root.explain(old.key()).standing, Standing.TRUSTED)
             self.root.add_facts([fact.encoded for fact in read_paper(paper)])
             self.assertEqual(self.root.explain(old.key()).standing, standing)
+
+    def test_a_bundle_has_the_revocation_of_the_earlier_key(self):
+        tablet, old = self.member(self.root)
+        new = self.move(self.root, old, tablet).key()
+        self.root.revoke(self.root.plan_revocation(new))
+        self.root.revoke_earlier_keys(new, [old.key()])
+        tablet.add_facts([fact.encoded for fact in read_bundle(self.root.bundle([new]))])
+        self.assertEqual(tablet.explain(old.key()).standing, Standing.REVOKED)
+
+    def test_a_request_for_a_second_sponsor_is_no_newcomers(self):
+        (alma, _), (sam, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
+        tablet, _ = self.member(alma)
+        request = tablet.request(Invitation.read(sam.invite()), Person(lambda: True), even_if_stale=True)
+        with self.assertRaisesRegex(MeetsyncError, "even_if_known"):
+            sam.enroll_request(request, Role.DEVICE, even_if_stale=True)
+        sam.enroll_request(request, Role.DEVICE, even_if_stale=True, even_if_known=True)
+
+    def test_a_revocation_that_comes_while_the_key_store_waits_stops_a_rescue(self):
+        meanwhile = []
+
+        class Waiting(OpenSslKey):
+            def sign(self, message):
+                while meanwhile:
+                    alma.add_facts([meanwhile.pop().encoded])
+                return super().sign(message)
+
+        alma = self.join(Signer.from_key_store(Waiting(self.folder("key.pem"))), Role.ADMIN)
+        (tablet, old), new = self.member(alma), new_signer()
+        request = new.request(Invitation.read(alma.invite()), old=old, device=tablet, give_up_key=True)
+        self.root.revoke(self.root.plan_revocation(old.key()))
+        meanwhile.extend(read_bundle(self.root.bundle([old.key()])))
+        with self.assertRaisesRegex(MeetsyncError, "even_if_revoked"):
+            alma.enroll_request(request, Role.DEVICE, even_if_stale=True)
+        self.assertEqual(alma.explain(new.key()).standing, Standing.UNKNOWN)
 
     def test_an_admins_key_is_given_up_only_on_a_persons_word(self):
         (alma, old), invitation = self.member(self.root, Role.ADMIN), Invitation.read(self.root.invite())

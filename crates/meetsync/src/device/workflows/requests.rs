@@ -124,7 +124,7 @@ impl Device {
     ) -> Result<Vec<Fact>, Error> {
         self.check_may_enroll(&keys, requests)?;
         let (mut facts, mut under, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
-        for (consent, terms) in keys {
+        for (consent, terms) in keys.iter().cloned() {
             let whole = requests.iter().find(|whole| whole.request.consent == consent);
             let gets_default_scope = terms.role == Role::Admin && terms.scope.is_none();
             let (enrollment, grant) = self.sign_enrollment(consent, terms, when_stale)?;
@@ -139,6 +139,8 @@ impl Device {
             under.push(grant);
             revocations.extend(whole.into_iter().flat_map(WholeRequest::subkey_revocations));
         }
+        // The key store can take any time, and meetings go on meanwhile.
+        self.check_may_enroll(&keys, requests)?;
         if !revocations.is_empty() {
             self.add_facts(&revocations)?;
         }

@@ -125,38 +125,7 @@ pub async fn catch_up_from_bundle(State(node): Shared, Json(end): Json<BundleEnd
     responses((status = OK, body = UrgentExport))
 )]
 pub async fn export_urgent(State(node): Shared, Json(choice): Json<UrgentChoice>) -> Reply {
-    answer(node, move |node| {
-        let export = node.device.export_urgent(&choice)?;
-        // Nothing about earlier keys may hold up the others.
-        Ok(with_earlier_keys(node, &export, choice.max_bytes).unwrap_or_else(|error| {
-            tracing::warn!(%error, "could not add the revocations of earlier keys");
-            export
-        }))
-    })
-    .await
-}
-
-/// A device that is out of reach may know a stolen tablet only by the key that it had before.
-fn with_earlier_keys(
-    node: &Node,
-    export: &UrgentExport,
-    max_bytes: usize,
-) -> Result<UrgentExport, meetsync::Error> {
-    const MAX_SEARCHED: usize = 16;
-    let mut keys = export.revoked.clone();
-    // Each takes a search, which is too long for thousands of keys.
-    for key in export.revoked.iter().take(MAX_SEARCHED) {
-        for old in node.device.earlier_keys(*key)? {
-            keys.extend(
-                (node.device.inspect()?.standing(&old.key)? == meetsync::Standing::Revoked)
-                    .then_some(old.key),
-            );
-        }
-    }
-    if keys.len() == export.revoked.len() || export.left_out > 0 {
-        return Ok(export.clone());
-    }
-    node.device.export_urgent(&UrgentChoice { keys, max_bytes })
+    answer(node, move |node| Ok(node.device.export_urgent(&choice)?)).await
 }
 
 /// Has the daemon start again, and so read its key and settings anew.
