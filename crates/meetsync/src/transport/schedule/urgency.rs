@@ -14,6 +14,8 @@ use crate::transport::Holdings;
 /// The quotas for the network, a root, a key below a root, and any deeper key.
 const REVOCATIONS: &[usize] = &[1024, 512, 32, 16];
 const UNPLACED_REVOCATIONS: &[usize] = &[8];
+/// Any admin can make these up, and each such round also dials the peers whose beacons are alike.
+const ORPHANS: &[usize] = &[32, 16, 8, 4];
 const OWN_DECISIONS: &[usize] = &[32];
 /// Every device that such news reaches has a round for it, and a large network has it all day long.
 const OTHERS_DECISIONS: &[usize] = &[8];
@@ -22,7 +24,8 @@ const OTHERS_DECISIONS: &[usize] = &[8];
 #[derive(Clone, Copy, PartialEq)]
 pub enum Round {
     Revocation,
-    /// No beacon tells of a revocation that the store has not taken, so a peer with the same marks may lack it.
+    /// No beacon tells of a revocation that the store has not taken, or of an orphan, so a peer with the same marks may
+    /// lack it.
     UnstoredRevocation,
     OwnDecision,
     /// Its signer may have told everybody, so it is spread as a [rumor](super::entry::Rumor).
@@ -34,6 +37,7 @@ pub struct Urgency {
     revocations: Rounds,
     /// Those whose subtree is not known, as when the store cannot be read.
     unplaced_revocations: Rounds,
+    orphans: Rounds,
     own_decisions: Rounds,
     others_decisions: Rounds,
     /// The keys whose revocations the store has not taken. Each is news once, or a disk that fails in every meeting
@@ -48,6 +52,7 @@ impl Urgency {
             own_key,
             revocations: Rounds::new(REVOCATIONS),
             unplaced_revocations: Rounds::new(UNPLACED_REVOCATIONS),
+            orphans: Rounds::new(ORPHANS),
             own_decisions: Rounds::new(OWN_DECISIONS),
             others_decisions: Rounds::new(OTHERS_DECISIONS),
             unstored: BTreeSet::new(),
@@ -56,6 +61,9 @@ impl Urgency {
     }
 
     pub fn note_revocations(&mut self, before: &Holdings, after: &Holdings, now: Duration) {
+        for place in after.orphans.iter().filter(|place| !before.orphans.contains(place)) {
+            self.orphans.ask(place.up_to(place.len() - 1), now);
+        }
         let unstored = after.unstored.iter().filter(|(key, _)| self.unstored.insert(*key));
         let mut news = unstored.map(|(_, subtree)| subtree.as_ref()).collect_vec();
         self.owes_unstored |= !news.is_empty();
@@ -87,17 +95,23 @@ impl Urgency {
     }
 
     pub fn next_due(&self) -> Option<Duration> {
-        let all =
-            [&self.revocations, &self.unplaced_revocations, &self.own_decisions, &self.others_decisions];
+        let all = [
+            &self.revocations,
+            &self.unplaced_revocations,
+            &self.orphans,
+            &self.own_decisions,
+            &self.others_decisions,
+        ];
         all.into_iter().filter_map(Rounds::due).min()
     }
 
     /// The round that begins now, if any. It stands in for those that are owed and are no more urgent.
     pub fn begin_round(&mut self, now: Duration) -> Option<Round> {
-        let round = if self.revocations.begin(now) || self.unplaced_revocations.begin(now) {
+        let is_for_orphan = self.orphans.begin(now);
+        let round = if is_for_orphan || self.revocations.begin(now) || self.unplaced_revocations.begin(now) {
             self.revocations.cancel();
             self.unplaced_revocations.cancel();
-            if std::mem::take(&mut self.owes_unstored) {
+            if std::mem::take(&mut self.owes_unstored) || is_for_orphan {
                 Round::UnstoredRevocation
             } else {
                 Round::Revocation

@@ -159,3 +159,27 @@ fn a_thief_who_mints_and_revokes_devices_all_day_neither_drains_a_team_nor_delay
         assert!(team.devices.iter().all(|device| is_revoked(device, stolen)));
     }
 }
+
+#[test]
+fn a_revocation_that_comes_before_its_enrollment_reaches_the_team_at_once() {
+    let net = Network::new();
+    let (mut team, admin) = (Team::new(&net), &net.teams[20][0]);
+    team.chatter(30);
+    let stolen = net.enroll(admin, Role::Device);
+    team.devices[1..].iter().for_each(|device| give(device, &[stolen.enrollment()]));
+    team.give(0, &[net.revoke(admin, &stolen)]);
+    team.pass(Duration::from_millis(1));
+    assert!(team.devices.iter().all(|device| is_revoked(device, &stolen)));
+}
+
+#[test]
+fn a_thiefs_orphans_get_few_rounds() {
+    let net = Network::new();
+    let (mut team, thief) = (Team::new(&net), &net.teams[20][0]);
+    for _ in 0..100 {
+        team.give(0, &[net.revoke(thief, &net.enroll(thief, Role::Device))]);
+        team.pass(Duration::from_millis(100));
+    }
+    // A round of all takes 312. The quota is four, and then the pause doubles.
+    assert!(team.meetings <= 10 * 312, "{}", team.meetings);
+}

@@ -12,14 +12,15 @@ mod sealing;
 
 use std::collections::{HashMap, VecDeque};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Fact, Key};
 use crate::ingest::{Obstacle, Refusal};
-use crate::store::{self, View};
-use crate::trust::Standing;
+use crate::store::{self, Subtree, View};
+use crate::trust::{Standing, Trust};
 
 pub use broadcast::Broadcast;
 use packing::{PackedRevocation, UnpackOutcome};
@@ -82,6 +83,13 @@ impl Device {
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
         let best = self.best_form(self.trust()?.view(), key, max_bytes)?;
         if best.len() <= sealing::room_in(max_bytes) { self.seal_datagram(&best) } else { Ok(None) }
+    }
+
+    /// The places of the orphans among the latest revocations, of which it reads more than a QR code holds.
+    pub(crate) fn latest_orphans(trust: &Trust) -> store::Result<Vec<Subtree>> {
+        let keys =
+            trust.view().latest_revocations()?.take(16).filter_map_ok(|record| record.fact.revoked_key());
+        keys.map(|key| news::place_of_orphan(trust, &key?)).flatten_ok().collect()
     }
 
     /// The best that fits one datagram, if any does.
