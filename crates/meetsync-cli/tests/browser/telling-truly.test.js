@@ -54,6 +54,33 @@ test("a rescue takes its own device off the list, whatever the labels say", asyn
   await page.finish();
 });
 
+test("the codes also hold a revocation whose enrollment is not held", async () => {
+  const { root, sam, alma, devices } = await team("One", "Two");
+  const unheard = alma.sponsor("device", TEAM);
+  for (const { key } of [...devices, unheard]) alma.run("revoke", key, "--yes");
+  sam.run("import", alma.run("export", "--urgent").bundle);
+  const page = await screenOf(sam);
+  await tap(page, "Show them all as a QR code");
+  await dialogOf(page).getByRole("img", { name: "QR code" }).waitFor();
+  root.run("import", await dialogOf(page).locator(".command").textContent());
+  assert.equal(root.outcome("explain", unheard.key).standing, "revoked");
+  await page.evaluate((key) => (window.location.hash = `#/key/${key}`), unheard.key);
+  await page.locator("main .whole-key").waitFor();
+  await tap(page, "Show it as a QR code");
+  await dialogOf(page).getByRole("img", { name: "QR code" }).waitFor();
+  await page.finish();
+});
+
+test("a damaged device still offers to scan a code", async () => {
+  const page = await screenOf(await founded());
+  const error = { code: "damaged", message: "the store is damaged" };
+  await page.route("**/v1/status?", (route) => route.fulfill({ status: 503, json: { error } }));
+  await sees(page, "This cannot be shown");
+  await tap(page, "Scan a code");
+  await sees(page, "Paste it as text");
+  await page.finish();
+});
+
 test("every revocation that has reached nobody is shown, and the codes hold them all", async () => {
   const { root, alma, devices } = await team(...Array.from({ length: 9 }, (_, number) => `Tablet ${number}`));
   for (const { key } of devices) alma.run("revoke", key, "--yes");

@@ -88,7 +88,13 @@ fn the_secret_opens_no_more_of_the_api_than_the_page_needs() {
         requests.filter(|request| !request.starts_with("GET") && status(link.as_owner(request, "")) != "403");
     assert_eq!(
         open.collect::<Vec<_>>(),
-        ["POST /v1/earlier-keys", "POST /v1/revocations", "POST /v1/rosters", "POST /v1/summaries"]
+        [
+            "POST /v1/earlier-keys",
+            "POST /v1/revocations",
+            "POST /v1/rosters",
+            "POST /v1/summaries",
+            "POST /v1/urgent-export"
+        ]
     );
     // A ticket is never taken for the name of a file, or for an option.
     let key_file = root.dir.join("secret.key");

@@ -35,7 +35,8 @@ const READS: &[&str] = &[
     "successor-roster",
     "team",
 ];
-const POSTS: &[&str] = &["/v1/earlier-keys", "/v1/revocations", "/v1/rosters", "/v1/summaries"];
+const POSTS: &[&str] =
+    &["/v1/earlier-keys", "/v1/revocations", "/v1/rosters", "/v1/summaries", "/v1/urgent-export"];
 
 const WRONG_SECRET: &str = "the console's secret is missing or wrong; run `meetsync console` for a new link";
 

@@ -15,7 +15,6 @@ use meetsync_cli::api::{
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, blocking, respond, show};
-use crate::daemon::Node;
 
 const KEYS_IN_LIST: usize = 20;
 

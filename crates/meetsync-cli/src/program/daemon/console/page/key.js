@@ -19,7 +19,7 @@ import {
   who,
   wholeKey,
 } from "./parts.js";
-import { reachCard } from "./reach.js";
+import { reachCard, showBundle } from "./reach.js";
 import { askToRevoke } from "./revoke.js";
 
 export async function keyView(key, status) {
@@ -36,6 +36,7 @@ export async function keyView(key, status) {
     standing === "trusted" && !stale && el("p", clearance(unrevoked_as_of)),
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
     own && standing !== "revoked" && button("bad", "Revoke…", () => askToRevoke(key)),
+    standing === "revoked" && !revocations.length && button("link", "Show it as a QR code", () => showBundle(key)),
   );
   return columns(
     [about, revocations.map(reachCard), warning && card("Allowance", rows([await allowanceRow(warning)]))],

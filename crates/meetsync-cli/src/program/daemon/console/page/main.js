@@ -6,7 +6,8 @@ import { fleetView } from "./fleet.js";
 import { home } from "./home.js";
 import { keyView } from "./key.js";
 import { nameKeys } from "./names.js";
-import { badge, headline, present, sentence } from "./parts.js";
+import { badge, button, headline, present, sentence } from "./parts.js";
+import { scanAnything } from "./scan.js";
 import { search } from "./search.js";
 import { allTeams, teamView } from "./team.js";
 
@@ -47,7 +48,11 @@ async function render() {
     const [view, argument] = route();
     content = await nameKeys(present([await view(argument, status)]));
   } catch (error) {
-    content = headline("bad", "This cannot be shown", sentence(error.message));
+    content = [
+      headline("bad", "This cannot be shown", sentence(error.message)),
+      // A damaged store still takes revocations.
+      error.code === "damaged" && button("link", "Scan a code", scanAnything),
+    ];
   }
   if (own !== latest) return;
   isLoading = false;

@@ -1,6 +1,6 @@
 // After a revocation: whom it has reached, and carrying it on as a QR code.
 
-import { get, run } from "./api.js";
+import { get, post, run } from "./api.js";
 import { actions, cancel, close, confirmation, step } from "./flow.js";
 import { summaries } from "./names.js";
 import { age, badge, banner, button, card, count, el, keyLink, keyList, number, row, rows, steps, who } from "./parts.js";
@@ -11,6 +11,7 @@ const PEERS_SHOWN = 30;
 const CARDS_SHOWN = 6;
 // Of the shortest revocations.
 const MOST_IN_CODE = 7;
+const LATEST_BYTES = 65536;
 
 const firstOf = (peers, toRow) => [
   rows(peers.slice(0, PEERS_SHOWN).map(toRow)),
@@ -25,7 +26,7 @@ export function reachCards(revocations) {
     open.length > 1 &&
       card(
         `${count(open.length, "revocation")} to pass on`,
-        button("link", "Show them all as a QR code", () => showBundle(...keys)),
+        button("link", "Show them all as a QR code", () => showAll(keys)),
       ),
     open.slice(0, CARDS_SHOWN).map(reachCard),
     open.length > CARDS_SHOWN && card("Revoked earlier", rows(keys.slice(CARDS_SHOWN).map((key) => row(keyLink(key))))),
@@ -126,7 +127,13 @@ async function firstBundle(keys) {
   }
 }
 
-const showBundle = (...keys) =>
+// The cards show only the latest few of this team, and none for a key that has no live enrollment here.
+async function showAll(keys) {
+  const { revoked } = await post("urgent-export", { keys: [], max_bytes: LATEST_BYTES });
+  showBundle(...new Set([...keys, ...revoked]));
+}
+
+export const showBundle = (...keys) =>
   step(keys.length > 1 ? "Pass the revocations on" : "Pass the revocation on", async () => {
     const [held, bundle] = await firstBundle(keys);
     const rest = keys.slice(held.length);
