@@ -75,7 +75,7 @@ impl MeetsyncError {
 
     pub(crate) fn in_folder(folder: &str, error: &io::Error) -> Self {
         if error.kind() == io::ErrorKind::WouldBlock {
-            let advice = "shut down the device that has it, and finish its meetings";
+            let advice = "shut down the device that has it, and finish its meetings and calls";
             let usual = || format!("the folder {folder} is in use; {advice}");
             // The library gives a reason of its own if it is another folder that is in use.
             Self::InUse { reason: error.get_ref().map_or_else(usual, ToString::to_string) }

@@ -1,6 +1,6 @@
 //! Calls the app back with events. Each subscription has a thread, so a slow listener delays only itself.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use meetsync::{Changes, Event, Watcher};
 use parking_lot::Mutex;
 
 use crate::background::{Background, Bell};
-use crate::error::{AppError, Result};
+use crate::error::{AppError, MeetsyncError, Result};
 
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
@@ -23,11 +23,17 @@ pub trait EventListener: Send + Sync {
 #[derive(uniffi::Object)]
 pub struct Subscription {
     is_cancelled: Arc<AtomicBool>,
+    cursor: Arc<AtomicU64>,
     bell: Arc<Bell>,
 }
 
 #[uniffi::export]
 impl Subscription {
+    /// What to save for `Device.subscribe` after a restart. The listener has dealt with all events before it.
+    pub fn cursor(&self) -> u64 {
+        self.cursor.load(Ordering::Acquire)
+    }
+
     /// Ends the events. One that is being delivered may still arrive.
     pub fn cancel(&self) {
         self.is_cancelled.store(true, Ordering::Release);
@@ -62,15 +68,27 @@ impl Subscription {
         watcher: Arc<HeldWatcher>,
         listener: Arc<dyn EventListener>,
     ) -> Result<Self> {
-        let subscription = Self { is_cancelled: Arc::default(), bell: background.bell().clone() };
-        let is_cancelled = subscription.is_cancelled.clone();
-        background
-            .spawn("meetsync-events", move |bell| deliver(&watcher, &*listener, bell, &is_cancelled))?;
+        let cursor = watcher.lock().as_ref().map(Watcher::cursor).ok_or_else(MeetsyncError::shut_down)?;
+        let subscription = Self {
+            is_cancelled: Arc::default(),
+            cursor: Arc::new(cursor.into()),
+            bell: background.bell().clone(),
+        };
+        let (is_cancelled, cursor) = (subscription.is_cancelled.clone(), subscription.cursor.clone());
+        background.spawn("meetsync-events", move |bell| {
+            deliver(&watcher, &*listener, bell, &is_cancelled, &cursor)
+        })?;
         Ok(subscription)
     }
 }
 
-fn deliver(watcher: &HeldWatcher, listener: &dyn EventListener, bell: &Bell, is_cancelled: &AtomicBool) {
+fn deliver(
+    watcher: &HeldWatcher,
+    listener: &dyn EventListener,
+    bell: &Bell,
+    is_cancelled: &AtomicBool,
+    cursor: &AtomicU64,
+) {
     let rings_if_wanted = || bell.rings().filter(|_| !is_cancelled.load(Ordering::Acquire));
     while let Some(rings) = rings_if_wanted() {
         let Some(polled) = watcher.lock().as_mut().map(Watcher::poll) else { return };
@@ -78,10 +96,16 @@ fn deliver(watcher: &HeldWatcher, listener: &dyn EventListener, bell: &Bell, is_
             tracing::warn!(%error, "events could not be read, and will be tried again");
             Changes { events: Vec::new(), wake_in: Some(RETRY_AFTER) }
         });
-        for event in events.into_iter().take_while(|_| rings_if_wanted().is_some()) {
+        for event in events {
+            if rings_if_wanted().is_none() {
+                return;
+            }
             if let Err(error) = listener.on_event(event) {
                 tracing::warn!(%error, "an event listener failed");
             }
+        }
+        if let Some(delivered) = watcher.lock().as_ref().map(Watcher::cursor) {
+            cursor.store(delivered, Ordering::Release);
         }
         bell.wait(rings, wake_in);
     }

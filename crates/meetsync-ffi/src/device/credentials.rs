@@ -36,6 +36,10 @@ pub(super) fn identity(signer: &Signer, credentials: &[u8]) -> Result<Identity> 
     }
 }
 
+pub(super) fn decode(credentials: &[u8]) -> Result<Credentials> {
+    Credentials::decode(credentials).map_err(|error| MeetsyncError::invalid(error.to_string()))
+}
+
 fn enrolls(fact: &Fact, key: Key) -> bool {
     fact.as_enrollment().is_some_and(|enrollment| enrollment.key == key)
         || fact.as_charter().is_some_and(|charter| charter.roots.contains(&key))

@@ -96,15 +96,20 @@ impl Device {
     }
 
     /// As `open`, for the later starts of a key that still has no credentials, and for a rescued device, which
-    /// keeps its old folder.
-    #[uniffi::constructor(default(settings = None))]
+    /// keeps its old folder. After a move or a rescue, give the `old_credentials`: their members' secret opens datagrams.
+    #[uniffi::constructor(default(settings = None, old_credentials = None))]
     pub fn open_invited(
         folder: String,
         signer: Arc<Signer>,
         invitation: Arc<Invitation>,
         settings: Option<Settings>,
+        old_credentials: Option<Vec<u8>>,
     ) -> Result<Self> {
-        let identity = invitation.identity(&signer);
+        let mut identity = invitation.identity(&signer);
+        if let Some(old) = old_credentials {
+            let old = credentials::decode(&old)?;
+            identity.members_secret = old.members_secret.filter(|_| old.charter == identity.charter);
+        }
         Self::start(meetsync::Device::open(
             platform(&folder, &settings)?,
             identity,
@@ -160,7 +165,7 @@ impl Device {
         Schedule::start(&self.background, self.inner()?, Duration::from_secs(every_seconds))
     }
 
-    /// Tells `listener` how the device stands, and then of what changes. With an earlier `Status.cursor` as
+    /// Tells `listener` how the device stands, and then of what changes. With an earlier `Subscription.cursor` as
     /// `after`, it first hears of the facts that have come since.
     #[uniffi::method(default(after = None))]
     pub fn subscribe(&self, listener: Arc<dyn EventListener>, after: Option<u64>) -> Result<Subscription> {

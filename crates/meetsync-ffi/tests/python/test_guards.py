@@ -49,6 +49,16 @@ class OtherKeys(Guards):
         tablet.add_facts([fact.encoded for fact in read_bundle(self.root.bundle([new]))])
         self.assertEqual(tablet.explain(old.key()).standing, Standing.REVOKED)
 
+    def test_a_device_that_has_moved_still_hears_datagrams(self):
+        (tablet, old), (stolen, _), new = self.member(self.root), self.member(self.root), new_signer()
+        saved, invitation = tablet.credentials(old.key()), Invitation.read(self.root.invite())
+        new.request(invitation, old=old, device=tablet)
+        tablet.shut_down()
+        moved = self.keep(Device.open_invited(self.folder(old.key()), new, invitation, old_credentials=saved))
+        self.root.revoke(self.root.plan_revocation(stolen.key()))
+        moved.hear_datagram(self.root.datagram(stolen.key(), 200))
+        self.assertEqual(moved.explain(stolen.key()).standing, Standing.REVOKED)
+
     def test_a_request_for_a_second_sponsor_is_no_newcomers(self):
         (alma, _), (sam, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
         tablet, _ = self.member(alma)
