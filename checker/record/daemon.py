@@ -1,6 +1,7 @@
 """One run of `meetsync serve`, from its start to its death."""
 import collections
 import contextlib
+import functools
 import json
 import math
 import shutil
@@ -25,6 +26,12 @@ def names_a_mount(seal):
     return seal.exists() and seal.read_bytes()[:1] == b"\x01"
 
 
+@functools.cache
+def predates_0_2_0(program: str) -> bool:
+    """The judges excuse such a release some things, and expect no bulletin of it."""
+    return subprocess.check_output([program, "--version"], text=True).split()[1].startswith(("0.0.", "0.1."))
+
+
 class Daemon(Api):
     def __init__(self, machine, folder, device=None, is_old=False):
         """Starts it, or else the earlier release. `device` is None for a courier, which only signs and is never judged."""
@@ -35,7 +42,7 @@ class Daemon(Api):
         self.deaf_reader = None
         self.reads_bulletins, self.bulletins = False, set()
         self.following = threading.Lock()
-        recorder.write("start", run=self.run, device=device, is_old=is_old, is_sealed=names_a_mount(folder / "store" / "seal"))
+        recorder.write("start", run=self.run, device=device, is_old=is_old and predates_0_2_0(machine.old_program), is_sealed=names_a_mount(folder / "store" / "seal"))
         free = self.free_bytes()
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
             command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
