@@ -13,8 +13,8 @@ use crate::failure::{Failure, Result};
 const PIXELS_PER_MODULE: u32 = 6;
 /// A photo is turned and shrunk step by step, but not below this many pixels across.
 const MIN_PIXELS: u32 = 300;
-/// The decoder misses codes whose modules are only three or four pixels wide, as in a screenshot. So a small image
-/// gets a second search, enlarged to at most this.
+/// The decoder misses codes whose modules are only three or four pixels wide, as in a screenshot. So an image of up to
+/// this size gets a second search, enlarged to about this, and at least doubled.
 const ENLARGED_PIXELS: u32 = 1500;
 
 pub struct Qr(QrCode);
@@ -85,10 +85,14 @@ pub fn read(bytes: &[u8]) -> Result<String> {
 /// The codes at each size at which any can be read.
 fn search(image: GrayImage) -> impl Iterator<Item = Vec<Option<String>>> {
     let (width, height) = image.dimensions();
-    let times = ENLARGED_PIXELS / width.max(height).max(1);
-    let enlarged =
-        (times > 1).then(|| imageops::resize(&image, width * times, height * times, FilterType::Triangle));
-    [image].into_iter().chain(enlarged).flat_map(codes_at_each_size).filter(|codes| !codes.is_empty())
+    let times = (ENLARGED_PIXELS / width.max(height).max(1)).max(2);
+    let small = (width.max(height) <= ENLARGED_PIXELS).then(|| image.clone());
+    let enlarge = move |small| imageops::resize(&small, width * times, height * times, FilterType::Triangle);
+    [image]
+        .into_iter()
+        .chain(small.into_iter().map(enlarge))
+        .flat_map(codes_at_each_size)
+        .filter(|codes| !codes.is_empty())
 }
 
 /// To search all of a large photo takes many seconds.
@@ -165,6 +169,24 @@ mod tests {
     fn images_of_all_sizes_are_read_back() {
         for text in (1..=60).step_by(4).map(|ids| noise(ids, ids)) {
             assert_eq!(read(&Qr::of(&text).unwrap().to_png()).unwrap(), text);
+        }
+    }
+
+    /// Three revocations, on a laptop's whole screen.
+    #[test]
+    fn uncropped_screenshots_are_read() {
+        for text in (0..6).map(|seed| noise(15, seed)) {
+            let drawn = Qr::of(&text).unwrap().0.render::<Luma<u8>>().module_dimensions(1, 1).build();
+            let (mut screen, mut png) =
+                (GrayImage::from_pixel(1280, 720, Luma([240])), Cursor::new(Vec::new()));
+            imageops::overlay(
+                &mut screen,
+                &imageops::resize(&drawn, 352, 352, FilterType::Nearest),
+                464,
+                200,
+            );
+            screen.write_to(&mut png, ImageFormat::Png).unwrap();
+            assert_eq!(read(png.get_ref()).unwrap(), text);
         }
     }
 
