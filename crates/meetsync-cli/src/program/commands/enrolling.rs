@@ -169,7 +169,11 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&forecast);
     }
     let (successor, roster) = match (&old, &args.team) {
-        (Some(_), None) if !inherits || args.no_team => (None, None),
+        (Some(_), None) if args.no_team => (None, None),
+        (Some(_), None) if !inherits => {
+            context.output.advise(&format!("No roster was signed. {}", how_to_list(&names, &key)));
+            (None, None)
+        }
         (Some(old), _) => rosters::again_if_changed(|was_shown| {
             *was_shown = !args.yes && args.team.is_none();
             offer_successor(context, args, old, key, request.scope.as_ref())
@@ -498,10 +502,7 @@ fn offer_successor(
         ));
     }
     let Some(successor) = successor.filter(|roster| roster.was_listed || args.team.is_some()) else {
-        output.advise(&format!(
-            "To put it in a team, run `meetsync roster add TEAM {}`.",
-            spelling(&names.nicknames, &new)
-        ));
+        output.advise(&how_to_list(&names.nicknames, &new));
         return Ok((in_doubt, None));
     };
     let SuccessorRoster { team, basis, members, not_carried_over, .. } = successor.clone();
@@ -534,6 +535,10 @@ fn offer_successor(
         }
     })?;
     Ok((Some(successor), Some(roster)))
+}
+
+fn how_to_list(names: &Names, key: &Key) -> String {
+    format!("To put it in a team, run `meetsync roster add TEAM {}`.", spelling(names, key))
 }
 
 /// A key as it would be typed.

@@ -48,6 +48,11 @@ class AfterARescue(ProcessTest):
             self.root.run("enroll", admin.ok("join", invitation, "--yes")["request"], "--role", "admin", *SURE)
         self.assertEqual([self.root.standing(admin.key) for admin in admins], ["unknown", "unknown", "trusted", "trusted"])
 
+    def test_a_rescue_that_is_run_again_says_that_it_gives_no_place(self):
+        request = ask(self.ana, self.root)
+        self.root.ok("enroll", request, "--no-team", *SURE)
+        self.assertIn("No roster was signed. To put it in a team", self.root.run("enroll", request, *SURE).stderr)
+
     def test_an_enrollment_into_anothers_team_signs_nothing(self):
         self.root.ok("roster", "sign", "wanda", self.wanda.key, *SURE)
         self.alma.meet(self.root)
