@@ -51,6 +51,7 @@ class OtherKeys(Guards):
 
     def test_a_device_that_has_moved_still_hears_datagrams(self):
         (tablet, old), (stolen, _), new = self.member(self.root), self.member(self.root), new_signer()
+        self.gather(tablet)
         saved, invitation = tablet.credentials(old.key()), Invitation.read(self.root.invite())
         new.request(invitation, old=old, device=tablet)
         tablet.shut_down()
