@@ -1,7 +1,8 @@
 //! On which members an admin's cut-off rosters and the team's other history agree.
 //!
-//! Cut-off facts do not travel, so neither versions, dates nor the order of arrival show who knew of whose edit.
-//! Only two things are certain: one admin's edits are in order, and a key that was added once was dropped after that.
+//! Cut-off facts do not travel, and settling a conflict against an edit leaves no trace. So a list that does not follow
+//! a lower version's change may have missed it, or may have undone it on purpose, and only a person can tell. A list has
+//! surely missed only the changes at its own version or above.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -35,7 +36,8 @@ struct History {
     additions: BTreeSet<Step>,
     removals: BTreeSet<Step>,
     /// By a live edit or her own. One that is cut off may be a thief's, and a bare list may never have known the key.
-    is_surely_removed: bool,
+    surely_removed_at: Option<u64>,
+    first_listed_at: Option<u64>,
     is_replaced: bool,
     earlier_keys: BTreeSet<Key>,
 }
@@ -59,32 +61,35 @@ impl Trust<'_> {
             let additions = device().flat_map(|one| &one.additions).collect_vec();
             let removals = removed().flat_map(|one| &one.removals).collect_vec();
             let listed_at = in_force.filter(|_| now.binary_search(&key).is_ok()).map(|roster| roster.version);
-            // A later list may lack it by an edit that fell before it came here, or by settling a conflict with none.
-            let has_a_place = history.earlier_keys.iter().any(|key| now.binary_search(key).is_ok());
-            let added_at =
-                additions.iter().filter(|step| step.signer != *own && !has_a_place).map(|step| step.version);
-            let first_listed = added_at.fold(latest.version, u64::min);
-            let is_passed_over = listed_at.is_none()
-                && in_force.is_some_and(|roster| roster.version > first_listed)
-                && !self.is_revoked(&key)?;
-            let Some(last_removal) = removals.iter().map(|step| step.version).max() else {
-                return Ok(if is_passed_over { Membership::Disputed } else { Membership::Belongs });
+            let (listing, lacking) = if latest.lists(&key) {
+                (
+                    listed_at.max(Some(latest.version)),
+                    in_force.filter(|_| listed_at.is_none()).map(|one| one.version),
+                )
+            } else {
+                (listed_at, Some(latest.version))
             };
+            // The other list may have dropped its device under an earlier key.
+            let other = if latest.lists(&key) { now } else { &latest.members };
+            let has_a_place = history.earlier_keys.iter().any(|key| other.binary_search(key).is_ok());
+            let is_new =
+                history.first_listed_at >= lacking && (has_a_place || history.earlier_keys.is_empty());
             let is_own = |step: &&Step| step.signer == *own;
-            let since = additions.iter().copied().filter(|step| step.version >= last_removal).collect_vec();
-            let she_put_it_back =
-                latest.lists(&key) && removals.iter().all(is_own) && since.iter().any(is_own);
-            let is_back_anyway =
-                listed_at > Some(last_removal) && (latest.lists(&key) || !removals.iter().any(is_own));
-            Ok(if (she_put_it_back && !is_passed_over) || is_back_anyway {
+            let last_removal = removals.iter().map(|step| step.version).max();
+            let since =
+                additions.iter().copied().filter(|step| Some(step.version) >= last_removal).collect_vec();
+            let is_unopposed = removals.is_empty()
+                || (latest.lists(&key)
+                    && (listed_at > last_removal
+                        || (removals.iter().all(is_own) && since.iter().any(is_own))));
+            let is_out = additions.len() <= 1
+                && since.is_empty()
+                && removed().any(|one| one.surely_removed_at >= listing);
+            // Nobody is asked about a key that no roster can let in.
+            let is_revoked = self.is_revoked(&key)?;
+            Ok(if is_unopposed && (lacking.is_none() || is_new || is_revoked) {
                 Membership::Belongs
-            } else if (additions.len() > 1
-                || !since.is_empty()
-                || listed_at > Some(last_removal)
-                || (latest.lists(&key) && removals.iter().any(is_own))
-                || !removed().any(|one| one.is_surely_removed))
-                && !self.is_revoked(&key)?
-            {
+            } else if !(is_out || is_revoked) {
                 Membership::Disputed
             } else if history.is_replaced {
                 Membership::Replaced
@@ -116,7 +121,8 @@ impl Trust<'_> {
                 Mentioned::ReplacedBy(later) if later == key => {}
                 Mentioned::Dropped | Mentioned::ReplacedBy(_) => {
                     history.removals.insert(step);
-                    history.is_surely_removed |= is_live || signer == *own;
+                    history.surely_removed_at =
+                        history.surely_removed_at.max((is_live || signer == *own).then_some(version));
                     dropped.extend((what == Mentioned::Dropped).then_some(key));
                     history.is_replaced = !dropped.contains(&key);
                     if let Mentioned::ReplacedBy(later) = what {
@@ -151,7 +157,9 @@ impl Trust<'_> {
         }
         for ((key, first), lacking) in keys.iter().zip(first_listed).zip(last_lacking) {
             let removals = lacking.into_iter().flatten().filter(|step| step.version > first);
-            histories.entry(*key).or_default().removals.extend(removals);
+            let history = histories.entry(*key).or_default();
+            history.removals.extend(removals);
+            history.first_listed_at = Some(first);
         }
         Ok(histories)
     }

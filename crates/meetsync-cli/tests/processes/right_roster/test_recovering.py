@@ -37,7 +37,7 @@ class Recovering(ProcessTest):
         for key in self.a, self.b:
             self.alma.ok("roster", "add", TEAM, key)
         self.omar.ok("roster", "remove", TEAM, self.x)
-        self.assert_recovers_with(self.y, self.a, self.b)
+        self.assert_recovers_with(self.y, self.a, self.b, deciding=("--drop", f"{TEAM}={self.x}"))
         self.alma.ok("roster", "add", TEAM, self.x)
         self.assertFalse(self.alma.ok("status")["has_late_copy"], "a second copy would conflict with the first")
 
@@ -51,7 +51,7 @@ class Recovering(ProcessTest):
         self.alma.ok("roster", "remove", TEAM, self.y)
         self.omar.ok("roster", "remove", TEAM, self.x)
         self.omar.ok("roster", "add", TEAM, self.b)
-        self.assert_recovers_with(self.a, self.b)
+        self.assert_recovers_with(self.a, self.b, deciding=("--drop", f"{TEAM}={self.x}", "--keep", f"{TEAM}={self.a}"))
         self.assertEqual(self.root.ok("status")["conflicts"], [])
 
     def test_she_added_the_key_before_she_heard_of_its_removal(self):

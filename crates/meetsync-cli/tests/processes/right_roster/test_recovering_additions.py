@@ -3,7 +3,6 @@
 import time
 import unittest
 
-from known_issues import known_issue
 from support import NO, YES, ProcessTest
 from test_handover_limits import TEAM, meet_all, running, sign_as_shown
 
@@ -35,12 +34,12 @@ class RecoveringAdditions(ProcessTest):
         self.root.ok("revoke", self.cora.key, "--yes")
         self.omar.meet(self.root)
 
-    def after_recovery(self, key, decision=None, team=TEAM):
-        """Just `key` is disputed if there is a `decision`, and otherwise nobody."""
+    def after_recovery(self, key, decision=None, team=TEAM, also_dropped=()):
+        """Just `key` and those `also_dropped` are disputed if there is a `decision`, and otherwise nobody."""
         meet_all(self.root, self.omar, self.alma)
         plan = self.alma.ok("handover", "recover", "--dry-run")
-        recover, decided = ("handover", "recover", "--seen", plan["basis"]), ()
-        self.assertEqual(plan.get("disputed", []), [{"team": team, "key": key}] if decision else [])
+        recover, decided = ("handover", "recover", "--seen", plan["basis"], *(f"--drop={team}={one}" for one in also_dropped)), ()
+        self.assertEqual(plan.get("disputed", []), [{"team": team, "key": one} for one in sorted((key, *also_dropped))] if decision else [])
         if decision:
             decided = decision, f"{team}={key[:16]}"
             self.assertIn(" ".join(decided), self.alma.run(*recover).stderr.replace("\n", " "))
@@ -82,7 +81,13 @@ class RecoveringAdditions(ProcessTest):
         self.alma.ok("roster", "remove", TEAM, self.y)
         self.hand_over()
         self.omar.ok("roster", "add", TEAM, self.b)
-        self.assertEqual(self.after_recovery(self.b), YES, "the successor's member is shut out")
+        self.assertEqual(self.after_recovery(self.b, "--keep"), YES, "the successor's member is shut out")
+
+    def test_nobody_is_asked_about_an_edit_that_the_other_side_cannot_have_seen(self):
+        self.hand_over()
+        self.omar.ok("roster", "add", TEAM, self.b)
+        self.assertEqual(self.after_recovery(self.b), YES)
+        self.assertEqual(self.root.run("check", self.a, "--team", TEAM).returncode, YES)
 
     def both_recover(self, they_meet):
         self.bea.ok("roster", "add", TEAM, self.b)
@@ -109,7 +114,7 @@ class RecoveringAdditions(ProcessTest):
         for one in self.root, self.bea:
             self.alma.meet(one)
         self.hand_over()
-        self.after_recovery(key, "--drop" if key == self.x else "--keep")
+        self.after_recovery(key, "--drop" if key == self.x else "--keep", also_dropped={self.x} - {key})
         self.assertEqual(self.root.run("check", self.x, "--team", TEAM).returncode, NO, "the removal is undone")
 
     def test_a_colleague_put_him_back_before_the_removal(self):
@@ -167,7 +172,6 @@ class RecoveringAdditions(ProcessTest):
         self.alma.ok("roster", "remove", TEAM, self.y)
         self.assert_beas_unheard_removal_lasts()
 
-    @known_issue(3400, "not found in")
     def test_she_edits_past_the_unheard_removal_of_her_own_member(self):
         self.x = self.root.sponsor("z").key
         meet_all(self.cora, *self.staying)
@@ -187,13 +191,16 @@ class RecoveringAdditions(ProcessTest):
         self.settle_against(self.alma, self.omar, "remove", self.x)
         self.assertEqual(self.after_recovery(self.x, "--keep"), YES)
 
-    @known_issue(3402, "her decision is overruled")
     def test_she_settled_a_conflict_against_the_successors_addition(self):
         self.settle_against(self.omar, self.alma, "add", self.b)
         meet_all(*self.staying)
         disputed = self.alma.ok("handover", "recover", "--dry-run").get("disputed", [])
         sign_as_shown(self.alma, "handover", "recover", *(f"--drop={TEAM}={one['key']}" for one in disputed))
         self.assertEqual(self.alma.run("check", self.b, "--team", TEAM).returncode, NO, "her decision is overruled")
+
+    def test_she_settled_a_conflict_against_the_successors_removal(self):
+        self.settle_against(self.omar, self.alma, "remove", self.x)
+        self.assertEqual(self.after_recovery(self.x, "--keep"), YES, "her decision is overruled")
 
     def test_two_recover_at_once_after_the_successor_added_him(self):
         self.bea.ok("roster", "remove", TEAM, self.y)
@@ -202,7 +209,7 @@ class RecoveringAdditions(ProcessTest):
         self.alma.meet(self.bea)
         self.omar.ok("roster", "add", TEAM, self.b)
         meet_all(*self.staying)
-        sign_as_shown(self.alma, "handover", "recover", "--drop", f"{TEAM}={self.y}")
+        sign_as_shown(self.alma, "handover", "recover", "--drop", f"{TEAM}={self.y}", "--keep", f"{TEAM}={self.b}")
         sign_as_shown(self.bea, "handover", "recover")
         meet_all(*self.staying)
         self.assertEqual(self.root.run("check", self.b, "--team", TEAM).returncode, YES, "the successor's member is shut out")

@@ -1,6 +1,6 @@
 //! After a handover, a team's earlier rosters must still decide a conflict, and show whom an edit dropped.
 
-use meetsync::fact::{Body, Fact, Guardians, Key, RescueProof, Role};
+use meetsync::fact::{Body, Change, Fact, Guardians, Key, RescueProof, Role, RosterEdit};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Conflict;
 use meetsync::{Allowances, CallerError, Error, Settings, WhenStale};
@@ -206,6 +206,21 @@ fn a_late_copy_keeps_a_removal_at_a_lower_version_with_or_without_its_edit() {
             );
         }
     }
+}
+
+/// Sam's list was made from one that had dropped `a`, and that fell before it came here.
+#[test]
+fn a_late_copy_lets_no_removed_device_in_under_its_new_key() {
+    let fleet = Fleet::new();
+    let swap =
+        RosterEdit { team: scope(TEAM), version: 4, changes: vec![(key("c"), Change::Replaces(key("a")))] };
+    let known = [
+        fleet.edits(&fleet.sam, 1, "", &["ab"]),
+        fleet.edits(&fleet.sam, 3, "b", &["bd"]),
+        swap.bodies().map(|body| fleet.alma.sign(body)).collect(),
+        fleet.rosters(&fleet.alma, 4, &["bc"]),
+    ];
+    assert!(!members_in_force(&fleet.newcomer(&known.concat(), true)).contains(&key("c")));
 }
 
 #[test]

@@ -48,8 +48,8 @@ impl Device {
     }
 
     /// What [`Device::copy_late`] would sign: all that this device had signed under a leaver who was revoked before the
-    /// device had followed the handover. Where a team has changed meanwhile, a new version has the changes of both
-    /// sides, and [`Takeover::disputed`] names the members on whom they disagree. It is refused when stale.
+    /// device had followed the handover. Where a team has changed meanwhile, a new version has the changes that the
+    /// other side cannot have seen, and [`Takeover::disputed`] names the rest. It is refused when stale.
     ///
     /// Show it to a person. Those keys may since have been rescued or stolen, and those rosters replaced.
     pub fn plan_late_copy(&self) -> Result<Takeover, Error> {
