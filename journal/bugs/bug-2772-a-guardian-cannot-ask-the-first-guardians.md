@@ -1,11 +1,13 @@
 # Bug 2772: a guardian under a second sponsor cannot always ask the first guardians
 
-**Found by** an independent check of the handover's fixes. **Open.**
+**Found by** an independent check of the handover's fixes. **Fixed** for the console.
 
 The fix of [bug 2753](bug-2753-second-guardians-cannot-revoke.md) bred it. Ana's petition now names her own fellows. If they are away, and she asks the key's first guardians, her console calls their true answers forged. The bindings use the same `is_genuine`. Guardians on 0.2.0 refuse to cosign it.
 
 The command line works if the guardians are upgraded. So does a petition by one of the first guardians, or by a device that is no guardian.
 
-A plan names one enrollment, and the console keeps answers apart by it. To loosen `is_genuine` alone would mix the answers of a thief's guardians with the real ones. That fix is kept, since before it the second guardians had no way at all.
+A plan names one enrollment, and the console keeps answers apart by it. To loosen `is_genuine` would mix the answers of a thief's guardians with the real ones. So `Device::plan_for_guardian` gives the same plan by an enrollment that names the signer. The console applies it to each answer that it scans, and to each petition, so that a first guardian can also agree there.
 
-Marked test: `test_her_console_takes_the_answer_of_a_first_guardian`.
+Test: `test_her_console_takes_the_answer_of_a_first_guardian`. It adds no refusal.
+
+An app must call it too before `is_genuine`. Guardians on 0.2.0 still refuse such a petition.

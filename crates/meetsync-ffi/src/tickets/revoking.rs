@@ -30,6 +30,12 @@ impl Device {
         Ok(Cosigned { cosignature: self.cosign(plan.clone(), even_if)?, plan }.to_text())
     }
 
+    /// The same plan, by an enrollment that names `guardian`, if there is one. A key can have other guardians under each
+    /// sponsor, so give an answer the plan for its signer before `is_genuine`, and count answers by plan.
+    pub fn plan_for_guardian(&self, plan: RevocationPlan, guardian: Key) -> Result<RevocationPlan> {
+        Ok(self.inner()?.plan_for_guardian(plan, &guardian)?)
+    }
+
     /// Whether a guardian has signed this answer. Anyone can write one in any name, so ask before showing or keeping it.
     pub fn is_genuine(&self, answer: Cosigned) -> Result<bool> {
         Ok(self.inner()?.is_genuine(&answer)?)

@@ -6,7 +6,6 @@ from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from known_issues import known_issue
 from support import NO, ProcessTest
 
 
@@ -56,7 +55,6 @@ class SecondGuardians(ProcessTest):
             reply = link.getresponse()
             self.assertEqual(reply.status, 200, reply.read())
 
-    @known_issue(2772, "this answer is forged")
     def test_her_console_takes_the_answer_of_a_first_guardian(self):
         self.assert_console_takes(self.first[0])
 

@@ -1,10 +1,12 @@
 //! A guardian's agreement to another device's plan to revoke, and checking that agreement.
 
+use itertools::Itertools;
+
 use super::signing::cosignatures_needed;
 use crate::device::{CallerError, Device, Error, RevocationPlan};
-use crate::fact::Cosignature;
+use crate::fact::{Cosignature, Key};
 use crate::ticket::Cosigned;
-use crate::trust::Standing;
+use crate::trust::{Grant, Standing};
 
 impl Device {
     /// Agrees, as a guardian, to another device's plan. It works when stale. It gives
@@ -59,6 +61,23 @@ impl Device {
             }
             fallen => Ok(Some(fallen)),
         }
+    }
+
+    /// The same plan, by an enrollment that names `guardian`, if there is one. A key can have other guardians under each
+    /// sponsor, and an answer counts only with those of its signer's fellows.
+    pub fn plan_for_guardian(&self, plan: RevocationPlan, guardian: &Key) -> Result<RevocationPlan, Error> {
+        if plan.guardians.keys.contains(guardian) {
+            return Ok(plan);
+        }
+        let Some(grant) = self.grant_guarded_by(&plan.key, guardian)? else { return Ok(plan) };
+        let Some(cosignatures_needed) = cosignatures_needed(&grant, &plan.author) else { return Ok(plan) };
+        Ok(RevocationPlan { enrollment: grant.id, guardians: grant.guardians, cosignatures_needed, ..plan })
+    }
+
+    pub(super) fn grant_guarded_by(&self, key: &Key, guardian: &Key) -> Result<Option<Grant>, Error> {
+        let trust = self.trust()?;
+        let mut guarded = trust.all_grants(key)?.filter_ok(|grant| grant.guardians.keys.contains(guardian));
+        Ok(guarded.next().transpose()?)
     }
 
     /// Whether a guardian has signed this answer, and its plan is true. Anyone can write an answer in any name, so

@@ -145,13 +145,7 @@ impl Device {
 
     /// Whether any enrollment of `key` names this device as a guardian.
     pub fn is_guardian_of(&self, key: &Key) -> Result<bool, Error> {
-        let trust = self.trust()?;
-        for grant in trust.all_grants(key)? {
-            if grant?.guardians.keys.contains(&self.key()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(self.grant_guarded_by(key, &self.key())?.is_some())
     }
 
     /// Finds the way for this device to revoke `key` that needs no cosigners, or else by the guardians of

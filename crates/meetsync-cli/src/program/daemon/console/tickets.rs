@@ -65,10 +65,12 @@ fn contents(device: &Device, text: &str) -> Result<Value> {
         }
         Petition::KIND => {
             let plan = Petition::parse(text)?.plan_in(device.network())?;
+            let plan = device.plan_for_guardian(plan, &device.key())?;
             json!({ "untrusted_asker": device.untrusted_asker(&plan)?, "plan": plan })
         }
         Cosigned::KIND => {
-            let answer = Cosigned::parse(text)?;
+            let mut answer = Cosigned::parse(text)?;
+            answer.plan = device.plan_for_guardian(answer.plan, &answer.cosignature.signer)?;
             // The page says whose it is, if it is for another device.
             if answer.plan.author == device.key() && !device.is_genuine(&answer)? {
                 return Err(Failure::usage("this answer is forged; ask a guardian for another"));
