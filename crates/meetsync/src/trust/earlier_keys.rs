@@ -39,10 +39,14 @@ impl Word {
 
     /// Where the first words of the last key of `sponsor` lie, in the order in which they came.
     pub fn positions(view: &View, sponsor: &Subtree) -> Result<Vec<Position>> {
+        Self::some_positions(view, sponsor, MAX_READ_EACH)
+    }
+
+    pub fn some_positions(view: &View, sponsor: &Subtree, most_of_a_kind: usize) -> Result<Vec<Position>> {
         let mut positions = Vec::new();
         for kind in Self::KINDS {
             view.positions_of_kind(sponsor, kind)?
-                .take(MAX_READ_EACH)
+                .take(most_of_a_kind)
                 .process_results(|found| positions.extend(found))?;
         }
         positions.sort();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meetsync::Device;
 use meetsync::platform::with_core_time;
+use meetsync::ticket::WholeRequest;
 use tokio::time::sleep;
 
 use super::{Node, threads};
@@ -29,23 +30,36 @@ pub async fn run(node: Arc<Node>) {
 
 /// The daemon starts again whenever it gets another key, so the request is read once.
 pub async fn pass_on_earlier_keys(node: Arc<Node>) {
-    let Some(last) = node.folder.last_request().ok().flatten().filter(|last| !last.earlier_keys().is_empty())
-    else {
+    let Some(last) = request_with_earlier_keys(&node) else {
         return std::future::pending().await;
     };
     let (last, mut changes) = (Arc::new(last), node.changes());
     loop {
         let (device, last) = (node.device.clone(), last.clone());
-        let pass_on = move || match device.pass_on_earlier_keys(&last) {
-            Ok(false) => {}
-            Ok(true) => tracing::info!("named its earlier keys, since no sponsor has"),
-            Err(error) => tracing::debug!(%error, "could not name its earlier keys, and will try again"),
-        };
+        let pass_on = move || name_earlier_keys(&device, &last);
         let used = threads::run(move || with_core_time(pass_on).1).await;
         sleep(used.unwrap_or_default() * REST_PER_WORK).await;
         if changes.changed().await.is_err() {
             return;
         }
+    }
+}
+
+/// The same once, before a command's meeting, since the device may never run a daemon.
+pub async fn pass_on_earlier_keys_now(node: Arc<Node>) {
+    let pass_on = move || request_with_earlier_keys(&node).map(|last| name_earlier_keys(&node.device, &last));
+    _ = threads::run(pass_on).await;
+}
+
+fn request_with_earlier_keys(node: &Node) -> Option<WholeRequest> {
+    node.folder.last_request().ok().flatten().filter(|last| !last.earlier_keys().is_empty())
+}
+
+fn name_earlier_keys(device: &Device, last: &WholeRequest) {
+    match device.pass_on_earlier_keys(last) {
+        Ok(false) => {}
+        Ok(true) => tracing::info!("named its earlier keys, since no sponsor has"),
+        Err(error) => tracing::debug!(%error, "could not name its earlier keys, and will try again"),
     }
 }
 

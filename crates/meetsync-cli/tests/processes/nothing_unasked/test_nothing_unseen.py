@@ -215,13 +215,28 @@ class RequestWithoutItsTrail(Region):
     def test_an_admin_is_told_although_the_trail_was_cut_off(self):
         self.assertEqual(replaced(self.root), {self.old})
 
-    @known_issue(3384, "it is no longer listed")
+    def test_also_by_a_device_that_runs_no_daemon(self):
+        phone = self.dana.sponsor("phone")
+        self.gather()
+        phone.meet(self.dana)
+        old = phone.key
+        request = phone.ok("join", self.omar.ok("invite")["invitation"], "--yes")["request"]
+        phone.ok("accept", self.omar.ok("enroll", as_a_newcomers(request, old), "--yes")["welcome"])
+        phone.meet(self.root)
+        self.assertIn(old, replaced(self.root))
+
     def test_and_still_once_the_new_key_is_revoked(self):
         self.assertTrue(comes_to_hold(lambda: (self.tablet.meet(self.root), replaced(self.root))[1]))
         self.omar.ok("revoke", self.tablet.key, "--yes")
         self.gather()
         self.assertEqual(self.root.standing(self.old), "trusted")
         self.assertEqual(replaced(self.root), {self.old}, "it is no longer listed")
+
+    @known_issue(3384, "the word is gone")
+    def test_and_after_a_compaction(self):
+        self.test_and_still_once_the_new_key_is_revoked()
+        self.root.ok("compact", "--yes")
+        self.assertEqual(replaced(self.root), {self.old}, "the word is gone")
 
 
 if __name__ == "__main__":

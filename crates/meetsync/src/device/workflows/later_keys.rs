@@ -23,6 +23,8 @@ const MAX_READ: usize = 131_072;
 const MAX_VERIFIED: usize = 256;
 /// Of those, the false signatures in one key's words. Any stolen tablet can sign such words, about anyone's key.
 const MAX_FALSE_EACH: usize = 8;
+/// Of a revoked device's words. Its flood must cost little from then on.
+const MAX_READ_REVOKED: usize = 8;
 
 /// The keys that a device is said to have taken after another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,8 +261,10 @@ impl<'a> Search<'a> {
             }
             Unread::Member(member) => {
                 let Some(&key) = member.last() else { return Ok(false) };
-                let is_needed = !self.opened.contains(member) && !self.view.is_revoked(&key)?;
-                let words = if is_needed { Word::positions(self.view, member)? } else { Vec::new() };
+                let most = if self.view.is_revoked(&key)? { MAX_READ_REVOKED } else { MAX_READ_EACH };
+                let is_needed = !self.opened.contains(member);
+                let words =
+                    if is_needed { Word::some_positions(self.view, member, most)? } else { Vec::new() };
                 *unread = Unread::OwnWord(words.into_iter());
                 Ok(true)
             }

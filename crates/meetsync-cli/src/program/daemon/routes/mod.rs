@@ -133,6 +133,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
     responses((status = OK, body = Report))
 )]
 async fn meet(State(node): Shared, Json(request): Json<MeetRequest>) -> Reply {
+    super::following::pass_on_earlier_keys_now(node.clone()).await;
     respond(&meetings::dial(node, request).await?)
 }
 
