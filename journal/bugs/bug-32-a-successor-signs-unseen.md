@@ -41,8 +41,12 @@ What is left: `--yes` cannot tell a thief's own new keys from honest ones, or it
 
 ## On the real program
 
-Still open for keys. A key that consented after the `--dry-run` was taken over by `--yes`, and outlasted the leaver. With `--seen` it did not. The marked test is in `test_taken_on_trust.py`.
+It stayed open for keys. A key that consented after the `--dry-run` was taken over by `--yes`, and outlasted the leaver. With `--seen` it did not.
 
-## Why it stays open
+## How it ended
 
-A puppet that the leaver's thief has enrolled and had consent leaves just the facts of a tablet that the leaver has. Nothing records an earlier `--dry-run`. So `--yes` signs both or neither, and neither means that it signs nothing, which would break each script that follows the manual of 0.2.0. That was not built. `--seen` signs only what was shown.
+**Fixed.** A puppet that the leaver's thief has enrolled leaves just the facts of an honest tablet, so `--yes` must sign both or neither. We first took that for a proof, but it only shows the price. `--yes` now refuses any plan with a key, as it did one with a roster, and names `--dry-run` and `--seen`. That replaces the rule for keys with several terms. The library and the API always needed the plan's basis.
+
+Test: `test_a_handover_with_yes`. Tests that used `--yes` to set a handover up now give the plan's code.
+
+Cost: a script of 0.2.0 that runs `handover accept --yes` or `deputy accept --yes` exits 2 until it does the same.

@@ -352,5 +352,6 @@ test("a team's admin hands her team over to a new coordinator, and keeps her key
   await confirm(page, "Hand it over", "I trust both");
   await sees(page, "This device has agreed");
   admin.run("meet", successor.address);
-  assert.deepEqual(successor.run("handover", "accept", leaver.key, "--yes").keys, [admin.key]);
+  const { basis } = successor.run("handover", "accept", leaver.key, "--dry-run");
+  assert.deepEqual(successor.run("handover", "accept", leaver.key, "--seen", basis).keys, [admin.key]);
 });

@@ -59,7 +59,8 @@ fn running_devices_follow_by_themselves_and_nobody_is_locked_out() {
         let accept = ["handover", "accept", &leaver_key];
         assert_eq!(successor.error(&accept), "unconfirmed");
         assert_eq!(successor.ok(&[&accept[..], &["--except", &admin.key()]].concat())["keys"], json!([]));
-        assert_eq!(successor.ok(&[&accept[..], &["--yes"]].concat())["keys"], json!([admin.key()]));
+        assert_eq!(successor.error(&[&accept[..], &["--yes"]].concat()), "usage");
+        assert_eq!(accept_as_shown(&successor, &leaver_key)["keys"], json!([admin.key()]));
         assert_eq!(successor.ok(&accept)["keys"], json!([]));
         eventually(|| {
             all_meet();
@@ -78,6 +79,11 @@ fn running_devices_follow_by_themselves_and_nobody_is_locked_out() {
     assert_eq!((text(&listed["standing"]), text(&listed["sponsor"])), ("trusted".into(), successor.key()));
     let chains = &root.expect(NO, &["explain", &stolen.key()])["chains"];
     assert!(!chains.to_string().contains(&successor.key()), "{chains}");
+}
+
+fn accept_as_shown(successor: &Device, leaver: &str) -> serde_json::Value {
+    let plan = successor.ok(&["handover", "accept", leaver, "--dry-run"]);
+    successor.ok(&["handover", "accept", leaver, "--seen", &text(&plan["basis"])])
 }
 
 #[test]
@@ -137,7 +143,7 @@ fn accepting_again_takes_no_raise_unasked() {
         device.meet(&daemon);
     }
     let accept = ["handover", "accept", &leaver.key(), "--yes"];
-    assert_eq!(root.ok(&accept)["keys"], json!([admin.key()]));
+    assert_eq!(accept_as_shown(&root, &leaver.key())["keys"], json!([admin.key()]));
 
     leaver.ok(&["allowance", "raise", &admin.key(), "4000000", "--even-if-stale"]);
     leaver.meet(&daemon);

@@ -147,7 +147,7 @@ pub struct Plan {
     /// Sign without asking, if the plan is still the one that --dry-run showed with this code
     #[arg(long, value_name = "CODE", conflicts_with = "dry_run")]
     pub seen: Option<Basis>,
-    /// Do not ask first. It refuses to sign what only a person can judge, such as a roster
+    /// Do not ask first. It refuses a plan with a key or a roster, which only a person can judge
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
     // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]

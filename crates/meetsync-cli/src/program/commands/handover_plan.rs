@@ -54,10 +54,10 @@ pub fn agreed(
     if let Some(basis) = args.seen {
         // The device refuses if the plan is another by now, or has a key that was left out of that code.
         plan.basis = basis;
-    } else if args.yes {
+    } else if args.yes || plan.is_empty() {
         refuse_unseen(&names, &plan, copies)?;
         context.output.advise(&format!("Signing:{listing}"));
-    } else if !plan.is_empty() {
+    } else {
         context.output.confirm(&question(&listing))?;
     }
     Ok(Some(plan))
@@ -111,19 +111,17 @@ fn with_several_terms(plan: &Takeover) -> Vec<Key> {
     terms.unique().map(|(key, ..)| key).duplicates().collect()
 }
 
-/// Only a person can tell whether the leaver gave a key more or put it in a team, or its thief did.
+/// Only a person can tell whether the leaver enrolled a key or put it in a team, or its thief did.
 fn refuse_unseen(names: &KeyNames, plan: &Takeover, copies: Copies) -> Result<()> {
-    let raised = with_several_terms(plan);
     let why = if copies == Copies::OwnCutOff && !plan.is_empty() {
         "--yes signs nothing again that is cut off, since those keys may have been stolen since".into()
     } else if !(plan.rosters.is_empty() && plan.edits.is_empty()) {
         let teams = plan.teams.iter().chain(plan.edits.iter().map(|edit| &edit.team)).unique();
         format!("--yes signs no roster unseen, and the plan has some of {}", teams.take(MAX_SHOWN).join(", "))
-    } else if !raised.is_empty() {
+    } else if !plan.keys.is_empty() {
         format!(
-            "the leaver's key has given more than one role, scope or allowance to {}, as its thief might; --except \
-             leaves a key out",
-            describe::some(names, &raised, MAX_SHOWN)
+            "--yes takes over no key unseen, and the plan has {}",
+            describe::some(names, &plan.keys, MAX_SHOWN)
         )
     } else {
         return Ok(());
@@ -185,6 +183,12 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
         lines.push(format!(
             "LOOK: {} is listed more than once, and would get the most of each",
             names.label(&key)
+        ));
+    }
+    for key in plan.taken_before.iter().filter(|key| !plan.keys.contains(key)) {
+        lines.push(format!(
+            "LOOK: {} has been handed over already, and only its new terms are left out. To end its trust, revoke it",
+            names.label(key)
         ));
     }
     for team in &plan.widened {

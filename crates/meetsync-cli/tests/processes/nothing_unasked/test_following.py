@@ -3,6 +3,7 @@
 import unittest
 
 from support import ProcessTest, comes_to_hold
+from test_handover_limits import sign_as_shown
 
 # Twenty times this is longer than the test waits.
 SLOW_SYNC = "5s"
@@ -15,7 +16,7 @@ class SlowDisk(ProcessTest):
         self.admin.meet(self.root)
         self.admin.ok(*asked)
         self.gather(self.admin, successor)
-        successor.ok("handover", "accept", leaver.key, "--yes")
+        sign_as_shown(successor, "handover", "accept", leaver.key)
         self.gather(successor, self.admin)
 
     def gather(self, *devices):

@@ -2,8 +2,7 @@
 
 import unittest
 
-from known_issues import known_issue
-from test_handover_limits import TEAM, Region, running
+from test_handover_limits import TEAM, Region, running, sign_as_shown
 
 
 class LeftOut(Region):
@@ -12,12 +11,12 @@ class LeftOut(Region):
         odd, waiting = ivo.sponsor("odd").key, self.dana.sponsor("waiting").key
         self.gather(ivo)
         self.consent(ivo)
-        accept = "handover", "accept", self.dana.key, "--yes"
-        self.assertIn("cannot leave out", self.omar.run(*accept, "--except", odd).stderr)
-        self.assertEqual(self.omar.ok(*accept, "--except", odd, "--except", ivo.key)["keys"], [])
-        self.assertEqual(self.omar.ok(*accept, "--except", waiting)["keys"], [ivo.key])
+        accept = "handover", "accept", self.dana.key
+        self.assertIn("cannot leave out", self.omar.run(*accept, "--yes", "--except", odd).stderr)
+        self.assertEqual(sign_as_shown(self.omar, *accept, "--except", odd, "--except", ivo.key)["keys"], [])
+        self.assertEqual(sign_as_shown(self.omar, *accept, "--except", waiting)["keys"], [ivo.key])
         for too_late in odd, ivo.key:
-            self.assertIn("cannot leave out", self.omar.run(*accept, "--except", too_late).stderr)
+            self.assertIn("cannot leave out", self.omar.run(*accept, "--yes", "--except", too_late).stderr)
 
     def test_a_key_that_the_leaver_once_took_over_can_be_left_out(self):
         ivo = self.admin(self.dana, "ivo", TEAM)
@@ -25,25 +24,24 @@ class LeftOut(Region):
         self.gather(ivo, tablet)
         tablet.ok("handover", "consent", self.dana.ok("invite")["invitation"], "--yes")
         self.gather(tablet)
-        self.dana.ok("handover", "accept", ivo.key, "--yes")
+        sign_as_shown(self.dana, "handover", "accept", ivo.key)
         self.dana.ok("revoke", ivo.key, "--yes")
         tablet.run("meet", self.dana.address)  # It hears of the revocation before its new chain.
         self.gather(tablet)
         self.consent(tablet)
-        accept = "handover", "accept", self.dana.key, "--yes"
-        self.assertEqual(self.omar.ok(*accept, "--except", tablet.key)["keys"], [])
-        self.assertEqual(self.omar.ok(*accept)["keys"], [tablet.key])
+        accept = "handover", "accept", self.dana.key
+        self.assertEqual(sign_as_shown(self.omar, *accept, "--except", tablet.key)["keys"], [])
+        self.assertEqual(sign_as_shown(self.omar, *accept)["keys"], [tablet.key])
 
-    @known_issue(3385, "'handed over already' not found")
     def test_except_says_that_it_is_too_late_also_if_the_terms_have_changed(self):
         tablet = running(self.dana, "tablet")
         self.gather(tablet)
         self.consent(tablet)
-        accept = "handover", "accept", self.dana.key, "--yes"
-        self.omar.ok(*accept)
+        accept = "handover", "accept", self.dana.key
+        sign_as_shown(self.omar, *accept)
         self.dana.ok("allowance", "raise", tablet.key, 20)
         self.gather()
-        self.assertIn("handed over already", self.omar.run(*accept, "--except", tablet.key).stderr)
+        self.assertIn("handed over already", self.omar.run(*accept, "--yes", "--except", tablet.key).stderr)
 
     def test_a_second_join_asks_since_the_key_may_be_a_guardians(self):
         ana, _ = self.dana.request("ana")

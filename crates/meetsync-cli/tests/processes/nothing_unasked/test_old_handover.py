@@ -12,6 +12,7 @@ import unittest
 from pathlib import Path
 
 from support import NO, YES, ProcessTest, comes_to_hold
+from test_handover_limits import sign_as_shown
 
 TEAM = "north/t"
 
@@ -88,7 +89,7 @@ class UnderThisRelease(ProcessTest):
         meet_all(root, dana, omar, alma)
         alma.ok("handover", "consent", omar.ok("invite")["invitation"], "--yes")
         alma.meet(omar)
-        omar.ok("handover", "accept", dana.key, "--yes")
+        sign_as_shown(omar, "handover", "accept", dana.key)
         meet_all(root, omar)
         self.said = root.run("revoke", dana.key, "--yes").stderr
 

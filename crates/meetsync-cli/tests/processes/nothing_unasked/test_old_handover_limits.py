@@ -51,7 +51,7 @@ class WipedDuringAHandover(ProcessTest):
         alma.ok("handover", "consent", omar.ok("invite")["invitation"], "--yes")
         alma.meet(omar)
         alma.stop()
-        omar.ok("handover", "accept", dana.key, "--yes")
+        sign_as_shown(omar, "handover", "accept", dana.key)
         meet_all(root, omar)
         root.ok("revoke", dana.key, "--yes")
         root.ok("snapshot", self.home / "snapshot")

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from one_secret import ask, replaced
 from support import ProcessTest, comes_to_hold
 from test_handover_limits import Region, running
@@ -24,7 +23,6 @@ class UnseenKeys(Region):
     def test_control_a_handover_by_the_plans_code(self):
         self.assert_no_puppet_outlasts_the_leaver(gives_the_code=True)
 
-    @known_issue(32, "a key that nobody saw was handed over")
     def test_a_handover_with_yes(self):
         self.assert_no_puppet_outlasts_the_leaver(gives_the_code=False)
 

@@ -5,6 +5,7 @@ import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from support import YES, ProcessTest
+from test_handover_limits import sign_as_shown
 
 
 def member(sponsor, name, *options):
@@ -31,7 +32,7 @@ class CutOffKeys(ProcessTest):
         for one, other in (leaver, root), (successor, root), (tablet, root), (depot, root):
             one.meet(other)
         successor.ok("import", tablet.ok("handover", "consent", successor.ok("invite")["invitation"], "--yes")["consent"])
-        successor.ok("handover", "accept", leaver.key, "--yes")
+        sign_as_shown(successor, "handover", "accept", leaver.key)
         leaver.ok("revoke", tablet.key, "--yes")
         leaver.meet(root)
         if leaver_is_revoked:

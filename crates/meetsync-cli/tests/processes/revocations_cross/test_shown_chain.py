@@ -3,7 +3,7 @@
 import unittest
 
 from support import YES, ProcessTest, comes_to_hold
-from test_handover_limits import Region, meet_all, running
+from test_handover_limits import Region, meet_all, running, sign_as_shown
 from test_passing_on import post, revocations, yeses
 
 
@@ -42,7 +42,7 @@ class AfterAHandover(Region):
         if is_handed_over:
             carrier.ok("handover", "consent", successor.ok("invite")["invitation"], "--yes")
             carrier.meet(successor)
-            successor.ok("handover", "accept", dana.key, "--yes")
+            sign_as_shown(successor, "handover", "accept", dana.key)
             meet_all(root, successor, carrier)
             self.assertTrue(comes_to_hold(lambda: root.run("handover", "status", dana.key).returncode == YES))
         root.ok("revoke", dana.key, "--yes")

@@ -52,6 +52,8 @@ struct RosterToEdit {
 #[uniffi::remote(Record)]
 pub struct Takeover {
     pub keys: Vec<Key>,
+    /// The keys with new terms that it has taken over before. They outlast the leaver even if they are left out now.
+    pub taken_before: Vec<Key>,
     pub teams: Vec<Scope>,
     /// A key that has several gets the most that any of them gives.
     pub enrollments: Vec<HandedEnrollment>,

@@ -201,6 +201,10 @@ impl FactsToCopy {
             .chain(self.rosters.values().flatten().map(|one| one.at).map(read))
     }
 
+    pub fn has_enrolled(&self, key: &Key) -> bool {
+        self.enrollments.contains_key(key)
+    }
+
     /// Whether it is signed already under the chain of `grant`, which must be among those that were collected.
     pub fn has(&self, trust: &Trust, grant: &Grant, body: &Body) -> Result<bool, Error> {
         match body {

@@ -38,6 +38,7 @@ const MAX_UNUSUAL: usize = 4096;
 #[derive(Default)]
 struct Drafted {
     drafts: Vec<Draft>,
+    taken_before: Vec<Key>,
     cut_short: Vec<Scope>,
     disputed: Vec<DisputedMember>,
 }
@@ -171,7 +172,7 @@ impl Device {
             return Err(CallerError::TooMuchToTakeOver.into());
         }
         let (mut drafts, mut keys_with_news, mut moved) = (Vec::new(), HashSet::new(), HashSet::new());
-        let mut out_of_scope = BTreeSet::new();
+        let (mut out_of_scope, mut taken) = (BTreeSet::new(), BTreeSet::new());
         for original in theirs.bodies(trust) {
             let (mut body, date) = original?;
             if let Body::Enrollment(enrollment) = &mut body {
@@ -205,6 +206,7 @@ impl Device {
             match &body {
                 Body::Enrollment(one) => {
                     keys_with_news.extend(is_new.then_some(one.key));
+                    taken.extend((is_new && ours.has_enrolled(&one.key)).then_some(one.key));
                     // The word may have come only after the enrollment was copied.
                     if (is_new || is_held)
                         && moved.insert(one.key)
@@ -224,7 +226,12 @@ impl Device {
             |draft| !matches!(&draft.body, Body::Enrollment(one) if !keys_with_news.contains(&one.key)),
         );
         grants.iter().try_for_each(|grant| self.require_room(trust, grant, &drafts))?;
-        Ok(Drafted { drafts, cut_short: Vec::from_iter(out_of_scope), disputed: Vec::new() })
+        Ok(Drafted {
+            drafts,
+            taken_before: Vec::from_iter(taken),
+            cut_short: Vec::from_iter(out_of_scope),
+            disputed: Vec::new(),
+        })
     }
 
     /// A device stores whatever it signs, but its peers take only what the allowances above it let through.

@@ -15,6 +15,9 @@ use crate::fact::{Basis, Body, Change, Enrollment, Guardians, Key, Label, Role, 
 pub struct Takeover {
     /// The keys that it enrolls. Those that it has taken over before are left out, unless they have new terms.
     pub keys: Vec<Key>,
+    /// The keys with new terms that it has taken over before. They outlast the leaver even if they are left out now.
+    #[serde(default)]
+    pub taken_before: Vec<Key>,
     /// The teams whose rosters it signs as the leaver did.
     pub teams: Vec<Scope>,
     /// Each enrollment, by key. A key that has several gets the most that any of them gives.
@@ -111,7 +114,7 @@ impl HandedEdit {
 }
 
 impl Takeover {
-    pub(super) fn of(Drafted { drafts, cut_short, disputed }: &Drafted) -> Self {
+    pub(super) fn of(Drafted { drafts, taken_before, cut_short, disputed }: &Drafted) -> Self {
         let (mut enrollments, mut rosters, mut notices) = (Vec::new(), Vec::new(), Vec::new());
         let mut edits = Vec::new();
         for draft in drafts {
@@ -137,6 +140,7 @@ impl Takeover {
         let (dropped_since, widened) = Default::default();
         Self {
             keys,
+            taken_before: taken_before.clone(),
             teams,
             enrollments,
             rosters,
