@@ -17,3 +17,9 @@ An empty roster does not count. `a_later_roster_holds_back_no_late_copy_…` has
 
 ## Tests
 `a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests. The first is expected to fail.
+
+## An attempt
+
+[The patch](bug-1030-a-list-without-an-edit.patch) takes a list in conflict that has no edit as dropping whom it lacks of the version before. The marked test passes with it. But a roster that withdraws a version has no edit either, so it flagged a member whom nobody had removed: its test `a_withdrawn_version_flags_nobody` fails. A withdrawal and a removal by 0.1.0 are the same facts. It also rests on a cut-off roster, so two devices could flag differently after a complete meeting. It was rejected.
+
+Comparing the lists once, at the upgrade, would guess from the same facts. It would also miss every roster that comes later.

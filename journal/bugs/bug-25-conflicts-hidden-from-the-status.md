@@ -30,3 +30,9 @@ A conflict between a team's admin and a deputy whom she enrolled stays flagged u
 The change was read, and its tests were run again. The replaced test still demands the empty page, and more of the status.
 
 A second check read the rule for a team's admin, and agrees that the stolen coordinator's case is forced: the facts are those of two honest admins.
+
+## An attempt
+
+[The patch](bug-25-blame-the-coordinator.patch) counts a coordinator as behind the lists of all admins below her, and the marked test then passes. It was rejected: that test's facts are also those of every honest conflict between two admins of a team. Each would stay flagged after it was settled, as `made_by` an innocent coordinator, until a root signed a roster of that team. One stolen team admin could have her blamed at will.
+
+The thief gains nothing by the conflict, since it can sign the higher version without one.

@@ -7,3 +7,14 @@ A removal is only an absence from one roster. The member is allowed again if an 
 [One design](../rejected-removals.md) was modelled and rejected. No fix was built.
 
 `test_outranked_removals.py` has a marked test of each case.
+
+## Why it stays open
+
+**A higher version.** The rule is that the highest valid version wins, and 0.2.0 answers by it. A no would split verdicts between releases. A refusal is the rejected design.
+
+**The remover is revoked.** Two histories leave the same facts: dana's roster without him, its edit, and her revocation.
+
+1. Dana removed him, and left.
+2. Her thief signed that, before or after her revocation. No fact shows when it was signed.
+
+If the device refuses in the first, one revoked thief stops the answers about every member of its region. Each time an admin adds them again, it signs a higher removal. And since cut-off facts do not travel, devices would differ after a complete meeting. A handover before the revocation keeps her removals, and `revoke` names the teams that have no copy.

@@ -7,3 +7,5 @@ A tablet moves to a sponsor who is then revoked. Its old admin loses her store, 
 Only a rebuilt store doubts. No fix was built. To doubt whenever an admin is revoked would make every `revoke` on every device warn for good, with no device left to ask. To try: note whether a store learnt of a revoked admin before it had caught up.
 
 The marked test is `test_nor_if_a_wipe_did`, in `test_lacking_facts.py`.
+
+A mark of the wipe would mend only that test. An admin who was merely away, and hears of the sponsor's revocation first, holds the same facts with no wipe. So does one whose tablet never moved. It was not built.

@@ -33,3 +33,12 @@ The copy beside the successor's own list is [just what his thief would sign](../
 
 A leaver handed over 24 teams on real daemons of `215e0d4c`. Eight had no conflict, eight a settled one with a root, and eight a settled one with the successor. Just the last eight were flagged, and none of 72 answers changed.
 One unchanged roster for each cleared them: 8 facts, which crossed in a meeting of 5,082 bytes. How often real admins have such a conflict is not known.
+
+## The two histories
+
+A device that joins after the leaver's revocation holds two lists of one version, and a higher version, all signed by the successor.
+
+1. One list is his copy of the leaver's, and the conflict was settled honestly.
+2. His thief signed both lists, and then the higher one to clear the flag.
+
+So dropping this flag reopens [bug 25](bug-25-conflicts-hidden-from-the-status.md) for every admin. Carrying the leaver's signature needs a new kind of fact, and would mend no handover that 0.2.0 has made.

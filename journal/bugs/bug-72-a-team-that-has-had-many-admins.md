@@ -27,3 +27,7 @@ By its code, a team past that cap is also refused while the disk has declined an
 ## The independent check
 
 Nothing broke. A late admin of a team with 300 former ones was still refused when its conflict lay below up to 297 honest ones, on both sides of the cap, and when its roster was the one in force below a conflict. Those tests were not kept. No test was replaced.
+
+## What is left
+
+`nor_one_that_also_has_many_versions_in_conflict` shows the wide refusal, and is marked. It takes over 256 admins and over 256 unsettled versions at once. One higher roster ends it, and so does a complete meeting. Without the cap, a thief's conflicts would make each question about that team read without bound.

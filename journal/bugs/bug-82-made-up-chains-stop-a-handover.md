@@ -34,3 +34,5 @@ Two cases are left, and both are forced:
 ## On the real program
 
 An honest leaver who has revoked 4,097 keys is not taken over. The marked test is in `test_long_serving_leaver.py`.
+
+A thief who enrolls and revokes 4,097 puppets leaves the same facts, and `a_stolen_leaver_cannot_hide_a_flood…` requires the refusal for those. Copying only some notices would let the other keys' revocations stop travelling, which trades this refusal for a wrong yes. Neither was built.

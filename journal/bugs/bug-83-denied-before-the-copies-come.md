@@ -28,3 +28,12 @@ Nothing. The denial is never a yes, and since [bug 81](bug-81-signed-before-the-
 
 It agrees that no rule can give this device a yes. The test asks for less, though: a refusal would pass it. So its case is a choice, and not strictly forced: every no below a stolen admin would become a refusal until a complete meeting.
 The bug would remain even then, after a complete meeting with a witness that lacks the copies too, and that is forced.
+
+## The two histories
+
+In both, the outsider has met the root, and then gets the root's revocation of the leaver, with the same bytes.
+
+1. The leaver was stolen, and the tablet is her thief's puppet. Nobody will ever take it over.
+2. She left, and a successor has taken the tablet's admin over, out of the outsider's sight.
+
+No later meeting tells them apart either, as long as its witness lacks the copies. So a refusal that covers the second never ends in the first: each theft of an admin would have every device refuse for good about all keys below her, with no cure. Refusing only where a consent to a successor is held would not help this device, which holds none, and the thief can have its puppets sign those. A revocation cannot name a successor, since its bytes are frozen, and a fact beside it does not come in a datagram.

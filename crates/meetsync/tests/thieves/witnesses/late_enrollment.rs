@@ -182,6 +182,18 @@ fn a_late_enrollment_elsewhere_does_not_silence_a_team_that_has_had_many_admins(
 }
 
 #[test]
+#[should_panic(expected = "EnrolledSince")] // Known issue: bug 72.
+fn nor_one_that_also_has_many_versions_in_conflict() {
+    let version = roster_after_many_admins(|net| {
+        let team = &net.teams[0];
+        let lists =
+            (3..300).flat_map(|version| [4, 5].map(|size| net.roster(&team[0], version, &team[..size])));
+        lists.chain([net.enroll(&net.teams[1][4], Role::Subkey).enrollment()]).collect()
+    });
+    assert_eq!(version.unwrap(), Some(1));
+}
+
+#[test]
 fn but_a_late_admin_that_makes_a_conflict_there_does() {
     let refusal = roster_after_many_admins(|net| {
         let (team, late) = (&net.teams[0], net.enroll(&net.teams[0][0], Role::Admin));
