@@ -321,6 +321,52 @@ fn two_stolen_admins_get_a_bounded_number_of_copies_and_compacting_ends_that() {
     assert_eq!(give_chain(&region.successor), 1);
 }
 
+/// The tablet's coordinator is replaced again and again, or its own admin is.
+#[test]
+fn a_device_follows_any_number_of_honest_handovers() {
+    for is_its_sponsor in [false, true] {
+        let region = Region::new();
+        let (tablet, root) = (region.phone(&region.tablet), region.phone(&region.root));
+        let (above, leaver) =
+            if is_its_sponsor { (&region.leaver, &region.admin) } else { (&region.root, &region.leaver) };
+        let mut leaver = leaver.clone();
+        for number in 1..40 {
+            let successor = above.enroll(&format!("successor {number}"), Role::Admin, "n");
+            tablet.add(&successor.chain);
+            let sponsor = if is_its_sponsor {
+                let invitation = invitation_of(&successor);
+                tablet
+                    .consent_to_successor(&leaver.key(), &invitation, WhenStale::SignAnyway, || true)
+                    .unwrap();
+                successor.clone()
+            } else {
+                successor.enroll("admin", Role::Admin, TEAM)
+            };
+            tablet.add(&sponsor.enroll("tablet", Role::Device, TEAM).chain);
+            meet_and_follow(&tablet, &root);
+            tablet.add(&[above.revoke(&leaver)]);
+            assert_eq!(tablet.standing(key("app")), Standing::Trusted, "handover {number}");
+            leaver = successor;
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "its subkey has fallen")] // Known issue: bug 4150.
+fn also_if_no_root_chose_the_successors() {
+    let region = Region::new();
+    let (tablet, root) = (region.phone(&region.tablet), region.phone(&region.root));
+    let mut revocation = region.root.revoke(&region.leaver);
+    for number in 1..40 {
+        let successor = region.successor.enroll(&format!("successor {number}"), Role::Admin, "n");
+        tablet.add(&successor.enroll("admin", Role::Admin, TEAM).enroll("tablet", Role::Device, TEAM).chain);
+        meet_and_follow(&tablet, &root);
+        tablet.add(&[revocation]);
+        assert_eq!(tablet.standing(key("app")), Standing::Trusted, "its subkey has fallen");
+        revocation = region.successor.revoke(&successor);
+    }
+}
+
 #[test]
 fn what_is_signed_meanwhile_follows_and_a_thiefs_roster_does_not() {
     let region = Region::new();

@@ -1,5 +1,7 @@
 //! Which of a key's chains count, and which of those a handover has given it.
 
+use std::collections::{HashMap, HashSet};
+
 use itertools::Itertools;
 
 use super::consent;
@@ -12,6 +14,9 @@ use crate::trust::{Grant, Trust};
 /// chain counts only if fewer than this many earlier ones, cut off or not, branch off as near to the key or nearer.
 /// Thieves further up then cannot crowd out a handover below them. Chains as an admin come first, so by promoting a
 /// device they can use this number up twice.
+///
+/// A chain gives its turn back when it is cut off, if the key itself or a root chose the successor: the first has
+/// consented to each of its sponsors, and no allowance bounds the second anyway. So honest admins can rotate for ever.
 const MAX_CHAINS_FOLLOWED: usize = 16;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS_OF_A_CHAIN: usize = 256;
@@ -37,24 +42,37 @@ impl crate::Device {
 
 impl Chains {
     pub fn of(trust: &Trust, key: &Key) -> Result<Self, Error> {
-        // Each with how many of the nearest keys it shares with an earlier one.
-        let mut counted = Vec::<(usize, Vec<Grant>)>::new();
+        let mut counted = Vec::<(bool, Vec<Grant>)>::new();
+        let (mut places, mut ends) = (HashMap::<Subtree, usize>::new(), HashSet::<Vec<Key>>::new());
+        // For each turn that is used up, how many of the nearest keys its chain shares with an earlier one.
+        let mut turns = Vec::new();
         for grant in trust.all_grants(key)? {
             let grant = grant?;
-            if let Some((_, grants)) = counted.iter_mut().find(|(_, grants)| grants[0].chain == grant.chain) {
+            let chain = &grant.chain;
+            if let Some(&place) = places.get(chain) {
+                let grants = &mut counted[place].1;
                 grants.extend((grants.len() < MAX_GRANTS_OF_A_CHAIN).then_some(grant));
                 continue;
             }
-            let shared = counted.iter().map(|(_, grants)| shared_end(&grants[0].chain, &grant.chain)).max();
-            let shared = shared.unwrap_or(0);
-            if counted.iter().filter(|(other, _)| *other <= shared).count() < MAX_CHAINS_FOLLOWED {
-                counted.push((shared, vec![grant]));
+            let new = (0..chain.len()).take_while(|from| !ends.contains(&chain[*from..])).count();
+            let shared = chain.len() - new;
+            let has_a_turn = turns.iter().filter(|other| **other <= shared).count() < MAX_CHAINS_FOLLOWED;
+            let is_chosen = shared == 0 || new <= 2;
+            if !(has_a_turn || is_chosen) {
+                continue;
+            }
+            let is_live = trust.is_live(&grant.subtree())?;
+            let needs_a_turn = is_live || !is_chosen;
+            if has_a_turn || !needs_a_turn {
+                turns.extend(needs_a_turn.then_some(shared));
+                ends.extend((0..new).map(|from| chain[from..].to_vec()));
+                places.insert(chain.clone(), counted.len());
+                counted.push((is_live, vec![grant]));
             }
         }
         let mut chains = Self::default();
-        for (_, grants) in counted {
-            if trust.is_live(&grants[0].subtree())? { &mut chains.live } else { &mut chains.cut_off }
-                .push(grants);
+        for (is_live, grants) in counted {
+            if is_live { &mut chains.live } else { &mut chains.cut_off }.push(grants);
         }
         Ok(chains)
     }
@@ -99,8 +117,4 @@ impl Chains {
     pub fn all(&self) -> impl Iterator<Item = &Grant> {
         self.live.iter().chain(&self.cut_off).map(|grants| &grants[0])
     }
-}
-
-fn shared_end(one: &Subtree, other: &Subtree) -> usize {
-    one.iter().rev().zip(other.iter().rev()).take_while(|(a, b)| a == b).count()
 }
