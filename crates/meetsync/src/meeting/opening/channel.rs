@@ -28,6 +28,7 @@ use crate::meeting::limits::{
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, Message};
+use crate::meeting::transfer::news;
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -467,6 +468,7 @@ impl Channel {
                         FURTHER_REASONS,
                         KEEPS,
                         crowds::NUMBER,
+                        news::NUMBER,
                     ]
                     .contains(number)
             };

@@ -154,6 +154,11 @@ impl Reconciler {
         }
     }
 
+    /// Whether this is the leader, it has found a backlog, and no search for revocations needs the link.
+    pub fn is_in_backlog(&self) -> bool {
+        matches!(self, Self::Leader(leader) if leader.has_backlog && !leader.is_searching_for_revocations())
+    }
+
     /// The follower waits for the leader to hang up, unless they had the same items from the start.
     pub fn may_hang_up(&self) -> bool {
         !matches!(self, Self::Follower(follower) if !follower.is_same)

@@ -12,6 +12,7 @@ pub(super) mod full;
 pub mod group;
 mod inbox;
 pub(super) mod late;
+pub(super) mod news;
 mod outbox;
 mod packing;
 mod pipeline;

@@ -10,6 +10,7 @@ pub(super) mod collisions;
 pub(super) mod cut_off;
 pub(super) mod large_subtrees;
 pub(super) mod latest_decisions;
+pub(super) mod latest_items;
 pub(super) mod live;
 pub(super) mod pending;
 pub(super) mod recently_revoked;

@@ -95,7 +95,6 @@ fn a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budge
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 2304.
 fn an_admins_latest_enrollments_overtake_her_earlier_ones() {
     let net = Network::new();
     let (backlog, latest) = (lost_devices(&net, 2, 4000).0, lost_devices(&net, 2, 8).0);
@@ -126,7 +125,6 @@ fn assert_the_latest_roster_crosses(versions: u64) {
 }
 
 #[test]
-#[should_panic(expected = "it waits behind the backlog")] // Known issue: bug 3273.
 fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
     assert_the_latest_roster_crosses(50);
 }
@@ -134,4 +132,35 @@ fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
 #[test]
 fn control_the_latest_roster_crosses_if_there_is_no_backlog() {
     assert_the_latest_roster_crosses(0);
+}
+
+#[test]
+fn revocations_of_subkeys_overtake_a_backlog() {
+    assert_subkeys_overtake(10, 0);
+}
+
+#[test]
+fn so_does_a_tablets_latest_although_a_thiefs_have_come_since() {
+    assert_subkeys_overtake(1, 300);
+}
+
+fn assert_subkeys_overtake(honest: usize, junk: usize) {
+    let net = Network::new();
+    let replaced = |sponsor: &Member, count| {
+        let subkeys = (0..count).map(|_| net.enroll(sponsor, Role::Subkey));
+        subkeys.flat_map(|subkey| [subkey.enrollment(), net.revoke(sponsor, &subkey)]).collect_vec()
+    };
+    let tablet = &net.teams[12][3];
+    let stolen = (0..honest).map(|_| net.enroll(tablet, Role::Subkey)).collect_vec();
+    let news = stolen.iter().map(|subkey| net.revoke(tablet, subkey)).collect_vec();
+    let backlog =
+        net.teams[2..15].iter().flat_map(|team| &team[1..]).flat_map(|it| replaced(it, 20)).collect_vec();
+    let junk = replaced(&net.teams[12][4], junk);
+    both_ways(|order| {
+        let (depot, phone) = net.pair(&stolen.iter().map(Member::enrollment).collect_vec());
+        [&backlog, &news, &junk].into_iter().for_each(|facts| give(&depot, facts));
+        let [dialer, listener] = order([&depot, &phone]);
+        net.meet(dialer, listener, 0.8);
+        assert_eq!(count_held(&phone, &news), news.len(), "some wait behind the backlog");
+    });
 }

@@ -70,17 +70,13 @@ impl Leader {
         }
         // The first estimate may have counted a subtree that has been cut off since.
         let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
-        if task.level == 0
-            && (task.tier() <= Tier::Members || difference > context.caps().own_teams_first_from)
-        {
+        let is_backlog = difference > context.caps().own_teams_first_from;
+        self.has_backlog |= is_backlog;
+        if task.level == 0 && (task.tier() <= Tier::Members || is_backlog) {
             self.own_teams.split_from(&task.span);
         }
         // With a partial device, the kept spans take the place of the third question.
-        if task.level == 1
-            && context.is_limited()
-            && task.tier() > Tier::Members
-            && difference > context.caps().own_teams_first_from
-        {
+        if task.level == 1 && context.is_limited() && task.tier() > Tier::Members && is_backlog {
             self.own_teams.split_from(&address::beyond_members());
         }
         // The parts' estimates are rough, and must not join the whole span together again. After a failure,

@@ -52,6 +52,8 @@ pub struct Leader {
     halvings: u32,
     /// A search with this peer that sits this meeting out.
     waiting: Option<resuming::CutSearch>,
+    /// Some span differs too much to be sure of finishing.
+    pub has_backlog: bool,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     pub is_same: bool,
@@ -78,6 +80,7 @@ impl Leader {
             has_had_answer: false,
             halvings: 0,
             waiting: None,
+            has_backlog: false,
             has_finished: false,
             is_same: false,
             peer: PeerState::default(),
@@ -225,7 +228,9 @@ impl Leader {
             if let SpanState::Found(difference, _) = &open.state
                 && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
-                if open.task.level == 0 && difference.len() as u64 > context.caps().own_teams_first_from {
+                let is_backlog = difference.len() as u64 > context.caps().own_teams_first_from;
+                self.has_backlog |= is_backlog;
+                if open.task.level == 0 && is_backlog {
                     self.own_teams.split_from(&open.task.span);
                 }
                 self.actions.extend(open.start(id, context, ahead));
@@ -451,7 +456,7 @@ impl Leader {
     }
 
     /// Whether other facts should stay off the link, since each step of the search would wait behind them.
-    fn is_searching_for_revocations(&self) -> bool {
+    pub fn is_searching_for_revocations(&self) -> bool {
         self.urgent_asks <= URGENT_ASKS
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
     }

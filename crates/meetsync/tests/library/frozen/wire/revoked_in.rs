@@ -1,7 +1,7 @@
-//! Two optional messages. The bytes follow `docs/protocol.md`.
+//! Some optional messages. The bytes follow `docs/protocol.md`.
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
+use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, NewsMessage, RevokedIn, WireSpan};
 
 #[test]
 fn it_is_still_written_and_read_in_the_same_way() {
@@ -25,6 +25,18 @@ fn so_is_the_search_of_marks() {
         (MarkMessage::Through(200), &[68, 4, 200]),
     ] {
         assert_eq!(Message::Marks(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}
+
+#[test]
+fn so_are_the_names_of_the_latest_items() {
+    let items = || List(vec![*b"one item"]);
+    for (message, bytes) in [
+        (NewsMessage::Names(items()), b"\x49\x00\x01one item"),
+        (NewsMessage::Want(items()), b"\x49\x01\x01one item"),
+    ] {
+        assert_eq!(Message::News(message).to_bytes().unwrap(), bytes);
         assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
