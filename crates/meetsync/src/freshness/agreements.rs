@@ -124,9 +124,13 @@ impl Agreements {
 
     /// Takes `subtree` out of the agreements that are affected, since this device is now known to lack facts there.
     pub fn withdraw(&mut self, subtree: &Subtree, is_affected: impl Fn(&Agreement) -> bool) {
+        self.withdraw_spans(&address::below(subtree), is_affected);
+    }
+
+    pub fn withdraw_spans(&mut self, withdrawn: &[Span], is_affected: impl Fn(&Agreement) -> bool) {
         for agreement in Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement)) {
             let spans = &mut Arc::make_mut(agreement).spans;
-            address::below(subtree).into_iter().for_each(|span| spans.remove(span));
+            withdrawn.iter().for_each(|span| spans.remove(span.clone()));
             cap_spans(spans, self.caps.kept_spans, self.caps.kept_span_bytes);
         }
     }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use crate::device::{Device, Error};
+use crate::fact::Role;
 use crate::meeting::{Agreement, OwnChains};
+use crate::store::Subtree;
+use crate::store::address::Tier;
 
 impl Device {
     /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
@@ -25,6 +28,33 @@ impl Device {
         if let Some(time) = ends_up_to().unwrap_or(Some(Duration::MAX)) {
             self.0.agreements.lock().end_up_to(time);
             self.store().notify();
+        }
+    }
+
+    /// Ends the agreements on the marks of the admins and devices that a peer has called revoked, in a meeting that has not
+    /// brought their revocations. Only those below it count: its thief could as well revoke them.
+    pub(super) fn note_called_revoked(&self, subtree: &Subtree, names: &[[u8; 8]]) {
+        let Some(peer) = subtree.last() else { return };
+        let (mut marks, mut is_unread) = (Vec::new(), false);
+        for name in names {
+            let mut add = || -> Result<(), Error> {
+                let trust = self.trust()?;
+                let Some(key) = trust.view().key_with_prefix(name)? else { return Ok(()) };
+                let grants = trust.live_grants(&key)?;
+                let is_below = grants.iter().any(|it| it.role != Role::Subkey && it.chain.contains(peer));
+                if is_below && !trust.is_revoked(&key)? {
+                    marks.extend(
+                        grants.iter().map(|it| Tier::of_mark(it.role).slot(&it.chain, it.role, &key)),
+                    );
+                }
+                Ok(())
+            };
+            is_unread |= add().is_err();
+        }
+        // It cannot tell which keys are meant.
+        marks.extend(is_unread.then(|| Tier::RevokedMembers.subtree(subtree)));
+        if !marks.is_empty() {
+            self.0.agreements.lock().withdraw_spans(&marks, |_| true);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
 use crate::meeting::{Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
-use crate::store::{Generation, StoreError};
+use crate::store::{Generation, StoreError, Subtree};
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -36,6 +36,8 @@ pub struct Session {
     /// Why the last agreement could not be recorded.
     uncounted: Mutex<Option<String>>,
     was_complete: AtomicBool,
+    /// The peer, and the first bytes of the keys that it has called revoked.
+    called_revoked: Mutex<(Subtree, Vec<[u8; 8]>)>,
     open: Arc<OpenMeeting>,
 }
 
@@ -55,6 +57,7 @@ impl Device {
             witnessed: AtomicBool::new(false),
             uncounted: Mutex::default(),
             was_complete: AtomicBool::new(false),
+            called_revoked: Mutex::default(),
         })
     }
 
@@ -216,6 +219,8 @@ impl Session {
         self.work(0, Meeting::drain_received);
         let meeting = self.budgeted.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
+        let (peer, names) = std::mem::take(&mut *self.called_revoked.lock());
+        self.device.note_called_revoked(&peer, &names);
         let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
             self.device.note_reach(shared);
@@ -299,8 +304,13 @@ impl Session {
     }
 
     fn act_on(&self, meeting: &mut Meeting) {
-        let (MeetingFindings { full, retracted, agreement, refused_with }, agreements) =
+        let (MeetingFindings { full, retracted, agreement, refused_with, called_revoked }, agreements) =
             (meeting.take_findings(), &self.device.0.agreements);
+        if let Some((peer, names)) = called_revoked {
+            let all = &mut *self.called_revoked.lock();
+            all.0 = peer;
+            all.1.extend(names);
+        }
         full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
         retracted
             .iter()

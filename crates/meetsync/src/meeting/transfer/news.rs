@@ -2,22 +2,30 @@
 //!
 //! The search goes through a backlog subtree by subtree, and may come to a removal last. So once the leader has found
 //! one, each side names its latest items, and the other asks for those that it lacks. This is only a shortcut.
+//!
+//! An admin also names the revoked keys below her ahead of their revocations. She could revoke them anyway, so if the link
+//! goes in between, her word is enough to stop a yes.
 
 use serde::{Deserialize, Serialize};
 
-use super::Outbox;
+use super::{Outbox, prefix};
 use crate::meeting::codec::{List, ShortId, short};
+use crate::meeting::limits::{MANY_REVOCATIONS, MAX_LIST};
+use crate::meeting::message::Message;
 use crate::meeting::progress::MeetingProgress;
-use crate::meeting::{Failure, Result};
-use crate::store::{MAX_LATEST_ITEMS, View, address};
+use crate::meeting::{Failure, Host, Result};
+use crate::store::address::{self, Tier};
+use crate::store::{Item, MAX_LATEST_ITEMS, View};
 
 pub const NUMBER: u8 = 73;
 
-/// Each side says each at most once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NewsMessage {
+    /// Each side says these two at most once.
     Names(List<ShortId>),
     Want(List<ShortId>),
+    /// The first bytes of keys below the sender's own, whose revocations are about to follow.
+    RevokedBelow(List<ShortId>),
 }
 
 #[derive(Default)]
@@ -25,6 +33,9 @@ pub struct News {
     /// What the peer may still ask for. `None` until this side has named its items.
     offered: Option<Vec<ShortId>>,
     has_heard_names: bool,
+    /// The first bytes of the keys that the peer has called revoked, until they are reported, and how many there were.
+    pub called_revoked: Vec<ShortId>,
+    times_called: usize,
 }
 
 impl News {
@@ -36,6 +47,16 @@ impl News {
         let open = view.latest_items().filter(|address| progress.is_open_at(address));
         let names = self.offered.insert(open.filter_map(address::id_at).map(|id| short(&id)).collect());
         Some(NewsMessage::Names(List(names.clone())))
+    }
+
+    pub fn note_called_revoked(&mut self, keys: &[ShortId]) {
+        self.called_revoked.extend(keys.iter().take(MAX_LIST.saturating_sub(self.times_called)));
+        self.times_called += keys.len();
+    }
+
+    /// The device keeps those keys until the meeting ends.
+    pub fn memory_bytes(&self) -> usize {
+        self.times_called.min(MAX_LIST) * size_of::<ShortId>()
     }
 
     /// Returns the replies.
@@ -65,6 +86,27 @@ impl News {
                 outbox.push_news(items);
                 Ok(Vec::new())
             }
+            NewsMessage::RevokedBelow(List(keys)) => {
+                self.note_called_revoked(&keys);
+                Ok(Vec::new())
+            }
         }
     }
+}
+
+/// Names the admins and devices below this one whose marks are among `items`, if those take long enough to be cut short.
+pub fn revoked_below(host: &Host, items: &[Item]) -> Result<Option<Message>> {
+    let own = host.link_key.owner();
+    let is_below = |item: &&Item| {
+        Tier::of(&item.address) == Tier::RevokedMembers && address::chain_at(&item.address).contains(&own)
+    };
+    let marks = Vec::from_iter(items.iter().filter(is_below).take(MAX_LIST));
+    if marks.len() < MANY_REVOCATIONS {
+        return Ok(None);
+    }
+    let (view, mut keys) = (host.view()?, Vec::new());
+    for mark in marks {
+        keys.extend(view.read(mark.at)?.fact.subject().map(|key| prefix(&key.0)));
+    }
+    Ok(Some(Message::News(NewsMessage::RevokedBelow(List(keys)))))
 }

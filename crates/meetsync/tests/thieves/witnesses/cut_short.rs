@@ -1,13 +1,15 @@
-//! A meeting that is cut after the announcements leaves older agreements as they were.
+//! A meeting that is cut after the announcements leaves older agreements as they were, but for the keys below the carrier.
 
 use meetsync::fact::{Fact, Role};
+use meetsync::meeting::wire::{Message, NewsMessage};
 use meetsync::store::address::{Tier, mark_id};
 use meetsync::store::sums::{Sketch, Sum};
 use meetsync::{Device, Outcome};
-use meetsync_testkit::link::sessions;
+use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::is_revoked;
 use meetsync_testkit::{Member, Network};
 
+use crate::by_hand::tell;
 use crate::support::{assert_no_yes, complete, device, says_yes};
 
 /// A device that has agreed on everything with a witness, and then hears only the first flight of `carrier`.
@@ -57,4 +59,47 @@ fn a_thief_can_make_the_carriers_sketch_without_any_revocation() {
         forged.insert(&mark_id(&team[0].subtree(), Role::Device, &team[5].key()));
     }
     assert_eq!(forged.to_bytes(), sketch_of(device(&net, &net.teams[20][4], &revocations)).to_bytes());
+}
+
+#[test]
+fn no_yes_follows_a_cut_meeting_with_the_admin_who_brings_her_own_revocations() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let stolen: Vec<Member> = (0..200).map(|_| net.enroll(admin, Role::Device)).collect();
+    let enrollments: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+    let revocations: Vec<Fact> = stolen.iter().map(|tablet| net.revoke(admin, tablet)).collect();
+    // With news of its own, the gate's sketch does not show her what it lacks.
+    let others = net.teams[2..20].iter().flat_map(|team| [3, 4, 5].map(|n| net.revoke(&team[0], &team[n])));
+    for gates_news in [Vec::new(), others.collect()] {
+        both_ways(|order| {
+            let carrier = device(&net, admin, &[&enrollments[..], &revocations].concat());
+            let gate = device(&net, &net.teams[21][4], &[&enrollments[..], &gates_news].concat());
+            complete(&device(&net, &net.teams[22][4], &[]), &gate);
+            net.meet_at(std::time::Duration::from_micros(250), order([&carrier, &gate]), 2.0, || false);
+            assert!(stolen.iter().any(|tablet| !is_revoked(&gate, tablet)));
+            stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
+            assert!(net.teams[1..].iter().all(|team| says_yes(&gate, &team[1])));
+            complete(&carrier, &gate);
+            assert!(net.teams[0].iter().all(|member| says_yes(&gate, member)));
+        });
+    }
+}
+
+#[test]
+fn a_thief_that_calls_keys_revoked_stops_a_yes_only_for_those_that_it_could_revoke() {
+    let net = Network::new();
+    let (own, other) = (&net.teams[0], &net.teams[3]);
+    let named = [&own[1], &other[0], &other[1], &net.coordinators[0], &net.root];
+    let names = || named.iter().map(|member| *member.key().0.first_chunk().unwrap()).collect();
+    for message in [Message::Revoked(names()), Message::News(NewsMessage::RevokedBelow(names()))] {
+        let (gate, witness) = (device(&net, &net.teams[21][4], &[]), device(&net, &net.teams[22][4], &[]));
+        complete(&witness, &gate);
+        tell(&own[2], &gate, vec![vec![message.clone()]]);
+        assert!(says_yes(&gate, &own[1]));
+        tell(&own[0], &gate, vec![vec![message]]);
+        assert_no_yes(&gate, &own[1]);
+        assert!(named[1..].iter().copied().chain(&own[2..]).all(|member| says_yes(&gate, member)));
+        complete(&witness, &gate);
+        assert!(says_yes(&gate, &own[1]));
+    }
 }
