@@ -184,7 +184,7 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined_admin(team)? {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
-        let support = self.with_room(Some(team), self.support_for_versions(team, lowest)?)?;
+        let support = self.with_room(Some(team), self.support_by_witnesses_with_room(team, lowest)?)?;
         let support = self.with_second_word_on_admins(team, lowest, support)?;
         let awaited = self.awaited(|fact| fact.matters_to(self.trust.view(), team, lowest))?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
@@ -222,32 +222,53 @@ impl AnswerContext<'_> {
         Ok(support)
     }
 
-    fn support_for_versions(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
-        let has_say = |agreement: &Agreement| agreement.speaks_for(team);
+    /// A witness may have declined a roster in a subtree of which this device holds too little to find it full.
+    fn support_by_witnesses_with_room(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+        let support = self.support_for_versions(team, lowest, &|it| it.speaks_for(team))?;
+        let have_all_room = || self.agreements.iter().all(|it| it.full_at_witness.is_empty());
+        if support.is_err() || !self.holds_only_part() || have_all_room() {
+            return Ok(support);
+        }
+        let admins = self.trust.admins_of(team, self.trust.view().caps().team_admins)?;
+        let matters = |full: &&Subtree| admins.as_ref().is_none_or(|all| all.iter().any(|it| full.holds(it)));
+        let full_at =
+            |it: &Agreement| it.full_at_witness.iter().filter(matters).find_map(|it| it.last().copied());
+        let Some(full) = self.agreements.iter().find_map(|it| full_at(it)) else { return Ok(support) };
+        let why = if self.is_only_briefed {
+            Staleness::NotCaughtUp
+        } else {
+            Staleness::NoRoom { subtree: Some(full) }
+        };
+        Ok(self
+            .support_for_versions(team, lowest, &|it| it.speaks_for(team) && full_at(it).is_none())?
+            .or(Err(why)))
+    }
+
+    fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {
         let basis = || {
             // Cached, since it is asked for each of a thief's admins, about the same few subtrees above them.
             let mut known = HashMap::new();
             let is_settled = |subtree: &Subtree| match known.entry(subtree.clone()) {
                 Entry::Occupied(known) => Ok(*known.get()),
                 Entry::Vacant(new) => {
-                    Ok(*new.insert(self.support_for_spans(address::below(subtree).into(), &has_say)?.is_ok()))
+                    Ok(*new.insert(self.support_for_spans(address::below(subtree).into(), has_say)?.is_ok()))
                 }
             };
-            Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled(&has_say))?)
+            Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled(has_say))?)
         };
-        let support = self.support_for_basis(basis, &has_say)?;
+        let support = self.support_for_basis(basis, has_say)?;
         if support.is_ok() || self.trust.view().keep().is_none() {
             return Ok(support);
         }
         // A partial store comes to keep an admin's subtree only with her enrollment, and cannot have agreed on it before.
         let (mut oldest, mut needed) = (0, Vec::new());
         for span in basis()? {
-            match self.agreed_before_enrollment(&span, &has_say)? {
+            match self.agreed_before_enrollment(&span, has_say)? {
                 Some(index) => oldest = oldest.max(index),
                 None => needed.push(span),
             }
         }
-        Ok(self.support_for_spans(needed, &has_say)?.map(|index| index.max(oldest)))
+        Ok(self.support_for_spans(needed, has_say)?.map(|index| index.max(oldest)))
     }
 
     /// An agreement whose witness held no roster in `span`, since neither side held the enrollment of its admin.

@@ -60,7 +60,7 @@ impl Conclusions {
                 log_end: self.log_end,
                 marks: progress.agreed_in(&Tier::of_mark(Role::Device).span()),
             });
-            let spans = progress.vouched();
+            let (spans, store) = (progress.vouched(), host.ledger.store());
             findings.agreement = (!spans.is_empty()).then(|| Agreement {
                 meeting: self.meeting,
                 witness: exchange.peer().clone(),
@@ -75,7 +75,7 @@ impl Conclusions {
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
-                full_at_witness: if host.ledger.store().is_caught_up() {
+                full_at_witness: if store.is_caught_up() && store.keep().is_none() {
                     Vec::new()
                 } else {
                     exchange.full_at_peer()

@@ -77,23 +77,9 @@ impl Device {
             self.store().set_briefing(trust.view(), briefing)?;
         }
         briefed.gaps(&address::everything()).for_each(|gap| agreement.spans.remove(gap));
-        self.leave_out_declined_rosters(trust, agreement)?;
         // Any key may have been revoked as a subkey, in a scope of which neither side has heard.
         if agreement.witness_keep.is_some() && self.store().keep().is_none() {
             agreement.shown.clear();
-        }
-        Ok(())
-    }
-
-    /// It holds too little of a subtree to find that full itself.
-    fn leave_out_declined_rosters(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
-        let full = std::mem::take(&mut agreement.full_at_witness);
-        for team in trust.own_teams(&self.key())?.iter().filter(|_| !full.is_empty()) {
-            for admin in trust.admins_of(&team.scope, trust.view().caps().team_admins)?.unwrap_or_default() {
-                if full.iter().any(|full| full.holds(&admin)) {
-                    agreement.spans.remove(address::rosters(&admin, &team.scope, 0));
-                }
-            }
         }
         Ok(())
     }

@@ -9,8 +9,9 @@ use itertools::Itertools;
 
 use crate::ingest::{MAX_NAMED_KEYS, Overflow, SAMPLE_FACTS};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
+use crate::meeting::message::Message;
 use crate::meeting::{Host, Result};
-use crate::store::{Subtree, SubtreeSet};
+use crate::store::{Subtree, SubtreeSet, in_fair_order};
 
 #[derive(Default)]
 pub struct FullSubtrees {
@@ -106,6 +107,12 @@ impl FullSubtrees {
         let has_changed = (kept, self.here.len()) != (before, before);
         Ok(has_changed.then_some(Change { has_room_again: kept < before }))
     }
+}
+
+/// Tells a peer what it cannot measure if it holds only a part of the network. `None` if there is room everywhere.
+pub fn without_room(host: &Host) -> Result<Option<Message>> {
+    let all = in_fair_order(host.ledger.without_room(&host.view()?)?.to_vec(), 1, |subtree| (subtree, 1));
+    Ok((!all.is_empty()).then(|| Message::NoRoom(all.into_iter().take(MAX_NAMED_SUBTREES).collect())))
 }
 
 /// How many revoked keys are sent into the subtree around `chain`: enough to fill the peer's list of those. But two devices

@@ -80,7 +80,7 @@ fn no_yes_follows_a_cut_meeting_with_the_admin_who_brings_her_own_revocations() 
             stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
             assert!(net.teams[1..].iter().all(|team| says_yes(&gate, &team[1])));
             complete(&carrier, &gate);
-            assert!(net.teams[0].iter().all(|member| says_yes(&gate, member)));
+            assert!(net.teams[0].iter().all(|member| gate.is_trusted(&member.key()).unwrap()));
         });
     }
 }

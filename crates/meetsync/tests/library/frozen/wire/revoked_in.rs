@@ -41,3 +41,10 @@ fn so_are_the_names_of_the_latest_items() {
         assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
+
+#[test]
+fn so_are_the_subtrees_without_room() {
+    let bytes = [&[74, 1, 1, 32][..], &[7; 32]].concat();
+    assert_eq!(Message::NoRoom(List(vec![[Key([7; 32])].into_iter().collect()])).to_bytes().unwrap(), bytes);
+    assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+}

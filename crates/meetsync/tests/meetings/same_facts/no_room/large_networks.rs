@@ -31,7 +31,6 @@ fn a_whole_device_answers_about_a_team_that_has_outgrown_the_floor() {
 }
 
 #[test]
-#[should_panic(expected = "it refuses")] // Known issue: bug 3320.
 fn and_so_does_a_partial_one() {
     assert!(answers(&["r0"]), "it refuses");
 }

@@ -9,6 +9,16 @@ use meetsync_testkit::{Member, Network};
 use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, TEAM_BYTES, junk, raise};
 use crate::same_facts::partial_devices::keeping;
 
+fn gate(net: &Network, member: &Member, kept: &str, depot: &Device) -> Device {
+    let [device_bytes, team_bytes, region_bytes] =
+        [DEVICE_BYTES, TEAM_BYTES, REGION_BYTES].map(|it| it as u64);
+    let settings =
+        Settings { allowances: Allowances { device_bytes, team_bytes, region_bytes }, ..keeping(&[kept]) };
+    let gate = Device::join(net.platform(), member.identity(), settings).unwrap();
+    meet(&gate, depot);
+    gate
+}
+
 /// Whether a device that keeps their region refuses about the team of each of `admins`, once it has `facts`.
 fn lacks_room<const N: usize>(net: &Network, facts: &[Fact], admins: [&Member; N]) -> [bool; N] {
     lacks_room_keeping("r0", net, facts, admins)
@@ -20,13 +30,8 @@ fn lacks_room_keeping<const N: usize>(
     facts: &[Fact],
     admins: [&Member; N],
 ) -> [bool; N] {
-    let [device_bytes, team_bytes, region_bytes] =
-        [DEVICE_BYTES, TEAM_BYTES, REGION_BYTES].map(|it| it as u64);
-    let settings =
-        Settings { allowances: Allowances { device_bytes, team_bytes, region_bytes }, ..keeping(&[kept]) };
-    let gate = Device::join(net.platform(), net.teams[0][4].identity(), settings).unwrap();
-    let depot = net.device(&net.root, &[]);
-    meet(&gate, &depot);
+    let depot = Node::of(net, &net.root, &[]);
+    let gate = gate(net, &net.teams[0][4], kept, &depot);
     give(&depot, facts);
     meet(&gate, &depot);
     admins.map(|admin| match gate.roster(&admin.scope) {
@@ -46,7 +51,6 @@ fn it_refuses_about_a_team_that_is_full_on_whole_devices_until_that_is_raised() 
 }
 
 #[test]
-#[should_panic(expected = "it answers")] // Known issue: bug 3000.
 fn and_so_does_one_that_keeps_only_a_team_of_a_full_region() {
     let net = Network::new();
     let facts = [3, 6, 9].map(|team| junk(&net, &net.teams[team][0], REGION_BYTES / 3)).concat();
@@ -69,7 +73,6 @@ fn a_briefed_device_refuses_about_its_team_if_its_sponsor_has_declined_a_fact_th
 }
 
 #[test]
-#[should_panic(expected = "it answers")] // Known issue: bug 3000.
 fn and_also_once_that_sponsor_has_restarted() {
     let net = Network::new();
     let team = &net.teams[21];
@@ -88,4 +91,27 @@ fn what_only_it_takes_from_a_thief_fills_no_subtree_above() {
     let admins @ [admin, _] = [&net.teams[0][0], &net.teams[3][0]];
     assert_eq!(lacks_room(&net, &junk(&net, &net.teams[0][3], REGION_BYTES), admins), [false, false]);
     assert_eq!(lacks_room(&net, &junk(&net, admin, REGION_BYTES), admins), [true, false]);
+}
+
+#[test]
+fn it_refuses_beside_other_partial_ones_too_until_that_word_is_replaced_revoked_or_expired() {
+    for cure in 0..3 {
+        let net = Network::new();
+        let (team, far) = (&net.teams[0], &net.teams[1]);
+        let depot = Node::of(&net, &far[4], &junk(&net, &team[0], TEAM_BYTES - 8000));
+        let (with_room, scope) = (net.device(&net.root, &[]), &team[0].scope);
+        let [one, other] = [3, 4].map(|tablet| gate(&net, &team[tablet], "r0", &with_room));
+        meet(&one, &depot);
+        meet(&one, &other);
+        assert!(matches!(one.roster(scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
+        let third = gate(&net, &team[5], "r0", &one);
+        assert!(matches!(third.roster(scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
+        match cure {
+            0 => _ = meet(&one, &with_room),
+            1 => give(&one, &[net.revoke(&far[0], &far[4])]),
+            _ => net.clock.advance(Settings::default().stale_after),
+        }
+        meet(&one, &other);
+        one.roster(scope).unwrap();
+    }
 }
