@@ -475,8 +475,17 @@ fn after_a_restart_orphans_cost_the_latest_revocations_no_repeats() {
 }
 
 #[test]
-#[should_panic(expected = "it never went whole")] // Known issue: bug 3442.
 fn after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_sponsor() {
+    assert_an_earlier_one_goes_whole(256);
+}
+
+#[test]
+#[should_panic(expected = "it never went whole")] // Known issue: bug 3442.
+fn and_so_it_does_in_pieces() {
+    assert_an_earlier_one_goes_whole(IPHONE_BYTES);
+}
+
+fn assert_an_earlier_one_goes_whole(max_bytes: usize) {
     let net = Network::new();
     let (stolen, deputy) = (net.enroll(&net.teams[0][0], Role::Device), &net.teams[3][0]);
     let copy = net.enroll_again(deputy, &stolen, Role::Device);
@@ -485,7 +494,7 @@ fn after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_spo
         give(&sender, &[later.enrollment(), net.revoke(deputy, &later)]);
     }
     let hearer = net.device(&net.teams[1][1], &[stolen.enrollment()]);
-    let mut radio = sender.broadcast(256).unwrap();
+    let mut radio = sender.broadcast(max_bytes).unwrap();
     assert_eq!(revoked_within(ALL_TURNS, &mut radio, &hearer, &[stolen]), 1, "it never went whole");
 }
 

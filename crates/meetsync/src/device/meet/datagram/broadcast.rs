@@ -304,7 +304,8 @@ impl Timer {
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>, Error> {
         if self.unsent.is_empty() {
-            let forms = device.forms_to_repeat(view, key, self.goes_whole(view, key)?, max_bytes)?;
+            let forms =
+                device.forms_to_repeat(view, key, self.goes_whole(view, key, max_bytes)?, max_bytes)?;
             if forms.len() > 1 {
                 self.enough_overheard = ENOUGH_OVERHEARD + 1;
             }
@@ -315,9 +316,13 @@ impl Timer {
     }
 
     /// An orphan, or a key that is known to have several enrollments, goes whole the first time, which is never left out.
-    fn goes_whole(&self, view: &View, key: &Key) -> Result<bool, Error> {
+    fn goes_whole(&self, view: &View, key: &Key, max_bytes: usize) -> Result<bool, Error> {
         Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
+        } else if self.times == 0 && WHOLE_AFTER_DOUBLINGS.iter().all(|whole| *whole < self.doublings) {
+            // A start has begun this timer beyond those repeats. In pieces, all that is old would take four times as long.
+            view.revocation(key)?
+                .is_some_and(|it| packing::whole(&it).bytes.len() <= sealing::room_in(max_bytes))
         } else {
             WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
         })
