@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::meeting::wire::{Channel, Message};
+use meetsync::meeting::wire::{Channel, List, Message, NewsMessage};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
@@ -112,13 +112,25 @@ pub fn seeds(side: Side) -> Vec<Vec<u8>> {
         }
         input
     };
-    conversations(side).map(script).collect()
+    conversations(side).chain([(0, vec![(Vec::new(), rare_messages())])]).map(script).collect()
+}
+
+/// What is said only beside a backlog, many revocations or a full subtree.
+fn rare_messages() -> Vec<Message> {
+    let news = [NewsMessage::Names, NewsMessage::Want, NewsMessage::RevokedBelow];
+    let no_room = Message::NoRoom(List(vec![[meetsync::fact::Key([7; 32]); 2].into_iter().collect()]));
+    news.into_iter().map(|news| Message::News(news(List(vec![[7; 8]])))).chain([no_room]).collect()
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let flights =
         conversations(Side::Dialer).chain(conversations(Side::Listener)).flat_map(|(_, flights)| flights);
-    flights.flat_map(|(_, messages)| messages).map(|message| wire::encode(&message)).unique().collect()
+    flights
+        .flat_map(|(_, messages)| messages)
+        .chain(rare_messages())
+        .map(|message| wire::encode(&message))
+        .unique()
+        .collect()
 }
 
 pub fn handshake_seeds() -> Vec<Vec<u8>> {
