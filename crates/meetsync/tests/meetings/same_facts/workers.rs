@@ -282,3 +282,18 @@ fn an_announcement_of_known_revocations_waits_for_no_worker() {
     link.talk();
     assert_eq!(link.taker.report().outcome, Outcome::Complete);
 }
+
+#[test]
+#[should_panic(expected = "it was dropped")] // Known issue: bug 1240.
+fn a_revocation_that_is_still_packed_is_committed_although_the_meeting_is_cut_for_its_memory() {
+    let (net, mut settings) = (Network::new(), settings());
+    settings.meeting_memory_bytes = 1 << 20;
+    let stolen = net.enroll(&net.teams[7][3], Role::Subkey);
+    let giver = net.device(&net.teams[0][3], &[stolen.enrollment(), net.revoke(&net.teams[7][3], &stolen)]);
+    let taker = net.device_with(&net.teams[1][3], &[stolen.enrollment()], settings);
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    link.taker.receive(&vec![0; 1 << 20]);
+    assert_eq!(link.run_to_end()[1].fault, Some(meetsync::Fault::Limit));
+    assert!(is_revoked(&taker, &stolen), "it was dropped");
+}
