@@ -3,8 +3,8 @@
 //! Nobody searches such a subtree, and only a few of its facts are sent. So neither side can tell from what crosses
 //! whether a revocation has not. Instead the sender accounts for **every** mark that it holds there: it names the key, or
 //! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
-//! has.
-//! A side that has room asks for the named keys instead, and searches for the others (`mark_search`).
+//! has, and asks for those, since it has some room for their revocations alone.
+//! A side that has room only asks for the named keys, and searches for the others (`mark_search`).
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::limits::MAX_CHAIN;
-use crate::ingest::MAX_NAMED_KEYS;
+use crate::ingest::{MAX_NAMED_KEYS, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::transfer::full::FullSubtrees;
@@ -129,10 +129,12 @@ impl LeftBehind {
             named.0.into_iter().partition(|(subtree, _)| self.was_full.holds(subtree));
         let (unnamed, to_search): (Vec<_>, Vec<_>) =
             unnamed.0.into_iter().partition(|subtree| self.was_full.holds(subtree));
+        // A read that fails must not lose the note.
+        let unplaced = keys_to_fetch(host, &without_room);
         let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
         host.ledger.await_revocations(unnamed.into_iter().map(|subtree| (subtree, None)).chain(named))?;
 
-        let (view, mut wanted) = (host.view()?, Vec::new());
+        let (view, mut wanted) = (host.view()?, unplaced?);
         for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {
             wanted.extend(view.revoking_any(&key)?.next().is_none().then_some(key));
         }
@@ -167,6 +169,23 @@ impl RevokedIn {
             unnamed: unnamed.iter().cloned().collect(),
         })
     }
+}
+
+/// The keys to ask for among those `named` in full subtrees. A wait ends by time, but a quiet revocation stays.
+/// Where earlier names are still awaited, the room for those may be used up, so only a few are tried.
+fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<ShortId>> {
+    let (view, mut keys, mut doubtful) = (host.view()?, Vec::new(), Vec::new());
+    for (subtree, List(names)) in named {
+        let earlier =
+            host.ledger.awaited(&view, |it| Ok(it.is_of_revocations() && it.chain.holds(subtree)))?;
+        for name in names {
+            let lacking = view.revoking_any(name)?.next().is_none().then_some(*name);
+            if earlier.is_some() { &mut doubtful } else { &mut keys }.extend(lacking);
+        }
+    }
+    let start = host.now.as_millis() as usize % doubtful.len().max(1);
+    doubtful.rotate_left(start);
+    Ok(keys.into_iter().chain(doubtful.into_iter().take(SAMPLE_FACTS)).collect())
 }
 
 /// The sponsor and the enrollment of each mark in `full`, but for those in some subtrees that have too many to read.

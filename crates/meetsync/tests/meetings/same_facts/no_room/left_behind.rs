@@ -139,7 +139,6 @@ fn so_do_more_than_that_carrier_can_name() {
 }
 
 #[test]
-#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
 fn no_key_that_was_left_behind_gets_a_yes_a_period_after_the_raise_either() {
     let net = Network::new();
     let (keys, groups) = revoked(&net, &net.teams[0][0], Role::Device, 40);
@@ -149,4 +148,30 @@ fn no_key_that_was_left_behind_gets_a_yes_a_period_after_the_raise_either() {
     net.clock.advance(Duration::from_secs(25 * 3600));
     west.hear(&enrollments(&keys));
     assert_eq!(trusted(&west, &keys), 0, "the wait has ended");
+}
+
+/// How many keys get a yes in the end, if each of so many `carriers` calls with 200 revoked ones.
+fn trusted_after_the_wait(carriers: usize) -> usize {
+    let net = Network::new();
+    let ([west, _], mut keys) = (both_full(&net, &[], &[]), Vec::new());
+    for _ in 0..carriers {
+        let (more, groups) = revoked(&net, &net.teams[0][0], Role::Device, 200);
+        both_full(&net, &[], &groups.concat())[1].meet(&west);
+        keys.extend(more);
+    }
+    raise_and_hear(&net, &west, &enrollments(&keys));
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.hear(&enrollments(&keys));
+    trusted(&west, &keys)
+}
+
+#[test]
+fn nor_if_the_carrier_dials_with_more() {
+    assert_eq!(trusted_after_the_wait(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
+fn nor_beyond_the_room_for_quiet_revocations() {
+    assert_eq!(trusted_after_the_wait(2), 0, "the wait has ended");
 }
