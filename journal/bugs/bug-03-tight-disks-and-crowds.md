@@ -94,3 +94,14 @@ In a second history the carrier is a thief of another team, whom nobody has noti
 Only that carrier could tell them apart. A wait that ends with its next account never ends in the second history, and one thief has then stopped the answers about another team's keys for good ([bug 440](bug-440-a-false-account.md), without its bound). A wait that ends with any witness's account ends sooner than today's.
 
 **An independent check of that argument,** by reading: it holds for accounts as they are, and does not show that no fix is possible. A revocation can be verified without being stored. A thief of another team cannot sign one, so asking for the named revocations would tell the histories apart, within the room for names. Only a link that goes before they cross is forced.
+
+## The named revocations are fetched
+
+The device now also asks for the keys that a carrier names in a full subtree (`left_behind.rs`). Their revocations are verified and kept as quiet ones, so no wait is needed. That room is as large as the room for names, so verifying without storing would add little.
+Where it still awaits earlier names it asks for only eight in a meeting, or a thief's junk that has no place would cross each time.
+
+**Tests.** `no_key_that_was_left_behind_…` has lost its mark, and `nor_if_the_carrier_dials_with_more` is new.
+
+**Cost.** No refusal. Up to 256 revocations and enrollments cross once for each full subtree, and then up to eight in vain in each meeting.
+
+**Left.** Beyond 256 by one signer, and for keys that are not named, the wait still ends by time. `nor_beyond_the_room_for_quiet_revocations` is marked. That is [bug 13's bound](bug-13-revocations-left-behind.md#what-is-left): a thief can revoke more keys than any room has bits, so two such sets leave the device in one state. Some key is in only one, and is an honest new key in the other history, where a refusal for good would strand it.

@@ -11,4 +11,4 @@ Nothing had been acknowledged. But the revocation had arrived, and the device we
 | A failed commit dropped the messages that were not unpacked yet | They are still unpacked, a batch at a time, and the home gets their revocations | `revocations_are_kept_if_the_commit_ahead_of_them_fails_before_they_are_unpacked` |
 
 **Partly fixed.** Bytes that cannot be unpacked are still dropped: if the meeting is cut for its memory, or if the reads fail that unpacking needs. To keep them would undo the bound on memory, and any thief could set off a refusal by having itself cut.
-The device has seen no revocation in them, so that is a link that was cut a moment sooner ([bug 78](bug-78-a-cut-meeting.md)).
+`a_revocation_that_is_still_packed_…` is marked. The device has seen no revocation in them, so that is a link that was cut a moment sooner ([bug 78](bug-78-a-cut-meeting.md)).

@@ -1,6 +1,6 @@
 # Bug 3000: a partial device allowed a removed member where whole devices had no room
 
-**Found by** an independent check of the core. **Partly fixed.**
+**Found by** an independent check of the core. **Fixed.**
 
 ## How it showed
 
@@ -12,9 +12,9 @@ A team had used its 64 MB. The root declined a roster that removed a member, and
 
 ## Fix
 
-A partial device judges the room by what a whole one allows (`Allowances::lacks_room_at_peers`). It counts each child only up to what a whole one would take of it. Otherwise a thief could put its 600 MB on the phone directly, and stop the whole region's answers there.
+Each witness names the admins' subtrees in which it has no room. A partial or briefed device does not count that meeting for their teams' rosters. A liar thus spoils only its own word. If the device holds enough of the subtree to bear a whole witness out, it refuses whoever else it has met.
 
-A briefed device takes no witness's word for its teams' rosters in a subtree which that witness says is full.
+The first fix went by the floor of the allowance alone, and bred [bug 3320](bug-3320-a-partial-device-refuses-in-a-large-network.md).
 
 ## Test
 
@@ -22,8 +22,10 @@ A briefed device takes no witness's word for its teams' rosters in a subtree whi
 
 ## What it cost
 
-In a network of over 1.6 GB, whole devices allow a share that is above the floor. A partial one then refuses about a team of over 63 MB before they do, until its sponsor raises the allowance.
+Such a device refuses where its witness does, and needs one meeting after the raise.
 
 ## What is left
 
-A witness names a full subtree only once that has declined a fact since its start. And a device that keeps one team cannot see that its region is full. Either device then answers from the rosters that its witness holds. Ending that needs a new message. The marked tests are `and_so_does_one_that_keeps_only_a_team_of_a_full_region` and `and_also_once_that_sponsor_has_restarted`.
+A witness of release 0.2.0 names a full subtree only once that has declined a fact since its start.
+
+A device that keeps one team still answers on the word of another such device, although a whole one has called their region full. That witness has room, and has declined nothing, so this is limit B. The other history is a thief of any team who poses as whole and says the same of a region with room: neither phone holds that region's facts, so both see the same. A refusal would let it stop any team's phones.

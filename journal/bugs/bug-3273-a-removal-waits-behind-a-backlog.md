@@ -1,11 +1,17 @@
 # Bug 3273: a roster's removal or a subkey's revocation waits behind an honest backlog
 
-**Found by** an independent check of the core. **Open.**
+**Found by** an independent check of the core. **Partly fixed.**
 
 A coordinator dropped a member while her daemon sent 10,500 facts of 100 teams to a gate at 100 kbit/s. The gate said `allowed` for 97 s more, against 2.5 s with no backlog.
 
 The daemon dials again in time, but only the two devices' own teams go first (`own_teams.rs`). Other news has one subtree's share of the search and of the link. [Bug 2304](bug-2304-an-enrollment-waits-behind-its-sponsors.md) is the same for enrollments.
 
-Pushing the last few decisions unasked would mend this run, but the sender cannot tell them from a backlog that has just arrived, or from a thief's facts. Both would take their places. No fix was built.
+**Fix.** Once the leader has found a backlog, each side names its latest rosters, marks of subkeys and enrollments of members (`meeting/transfer/news.rs`). The peer asks for those that it lacks, and they share the own teams' half of the link. Of each kind, 16 are the very latest, and 16 more are shared down the tree, so a thief's later facts leave each other subtree its latest.
 
-Marked test: `the_latest_roster_overtakes_a_backlog_of_many_teams`.
+**Weighed.** Pushing them unasked needs no message. But it would send up to 14 KB again in every cut meeting, which is all that a poor link carries. Narrow questions would serve only the listener, and the daemon with news dials.
+
+**Tests.** `the_latest_roster_overtakes_a_backlog_of_many_teams` and the two on subkeys behind it, and `thieves/bounded_floods/news.rs`.
+
+**Cost.** An optional message, and no refusal. Up to 0.8 KB of names each way in a meeting with a backlog. A thief can have 96 short facts sent early, once to each peer.
+
+**What is left.** News that has 32 later facts of its kind behind it is part of the backlog. So is all news towards release 0.2.0, and after a restart all that is no longer replayed from the log. `so_do_more_than_are_named` is marked.

@@ -1,6 +1,6 @@
 # Bug 3320: in a large network, a partial device refuses about a region that has room
 
-**Found by** an independent check of the fix of bug 3000, which bred it. **Open.**
+**Found by** an independent check of the fix of bug 3000, which bred it. **Partly fixed.**
 
 ## How it showed
 
@@ -10,16 +10,26 @@ With the default floor it takes a region of about 252 MB. For 1,600 devices at [
 
 ## Cause
 
-A whole device allows a region 256 MB, or 16% of the rest of the store. A partial one cannot see that rest, and `Allowances::lacks_room_at_peers` takes it to be empty.
+A whole device allows a region 256 MB, or 16% of the rest of the store. A partial one cannot see that rest, and `Allowances::lacks_room_at_peers` took it to be empty.
 
-## Why it is open
+## Fix
 
-No fix was built. The same facts on the gate fit a small network, where the region is full and a removal may have been declined, and a large one. So no rule of its own is right in both, and undoing the fix would bring back a wrong yes.
+The guess no longer refuses by itself. Each witness names the subtrees in which it has no room (`NoRoom`). A partial device refuses about one that its last whole witness has named, if its own facts bear that out, and tells its peers. That ends with the next whole witness, a raise, that witness's revocation, or the period.
 
-- Guessing the network's size from its devices would let a thief raise the guess by enrolling.
-- `Omission::Unvouched` would also stop answers about trust there, and catching up.
-- The fix to try: a whole witness names the subtrees in which it has no room, and partial ones repeat that. It needs a new message, and would end the rest of bug 3000 too.
+| weighed | why not |
+| --- | --- |
+| Guess the network's size from its devices | A thief raises the guess by enrolling |
+| `Omission::Unvouched` | It also stops answers about trust there, and catching up |
+| Whole witnesses tell their size, and partial ones save and repeat it ([written, and not run](bug-3320-tell-the-size.patch)) | One thief's figure would spread to every phone, and outlast its revocation. If it is not repeated, a team that meets no whole device refuses |
 
-## Test
+## Tests
 
-`and_so_does_a_partial_one` in `meetings/same_facts/no_room/large_networks.rs` is marked.
+`and_so_does_a_partial_one` in `no_room/large_networks.rs`, `it_refuses_beside_other_partial_ones_…` in `no_room/partial.rs`, and `a_false_word_that_there_is_no_room_…`.
+
+The depot of the older tests in `partial.rs` had the default allowances, and so had room: they demanded this bug. It now has the gate's.
+
+## What it cost, and what is left
+
+An optional message, which is sent only where a subtree has no room.
+
+Where a subtree has passed its floor, a thief that poses as a whole witness can bring the refusal back, until one of those four ends it. The phone has then seen the same as in a small network with an honest depot, where its yes would be [bug 3000](bug-3000-a-partial-device-answers-from-a-full-subtree.md). `a_thief_does_not_stop_it` is marked.

@@ -2,7 +2,7 @@
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
-**This is open.** It is forced, but for [keys below the carrier](#the-check-of-those-histories).
+**Partly fixed,** for [keys below the carrier](#keys-below-the-carrier). The rest is forced.
 
 ## How it showed
 
@@ -46,4 +46,16 @@ Only a revocation itself tells the two apart, and each one that is unpacked is n
 An independent check agrees with the first row, and with the second **for keys outside the carrier's subtree**, which is the marked test's case.
 
 The second row does not cover a carrier that has proved a key above the revoked ones, such as an admin who brings her own revocations. On real daemons, an admin's meeting with a gate was cut after 2 s at 4 KB/s, and the gate said yes for 130 of her 200 revoked tablets.
-Her thief could as well revoke those tablets, so a refusal about the keys that she names there would give it nothing new. That part is not shown to be forced. No fix has been tried, and it has no test of its own.
+Her thief could as well revoke those tablets, so a refusal about the keys that she names there would give it nothing new. That part is not shown to be forced.
+
+## Keys below the carrier
+
+A carrier now names the admins and devices below its own key ahead of ten or more of their revocations (`meeting/transfer/news.rs`). When the meeting ends, the device takes the mark of each that it still trusts out of its agreements, if the peer's key is above it. The names in `Revoked` count in the same way.
+
+**Tests.** `no_yes_follows_a_cut_meeting_with_the_admin_…`, and `a_thief_that_calls_keys_revoked_…` for the bounds on a liar.
+
+**Cost.** 8 bytes beside each 72. After such a cut the device denies no unknown key until its next complete meeting. With over about 120 keys left, it also refuses about some of their teammates, since an agreement keeps only so many spans.
+
+**Weighed.** The announced count alone would need no names. But a distant thief's flood makes the counts differ too, and every cut call of a coordinator would then stop her region's answers. Awaiting the names on disk would outlast a witness that has not heard, but that list widens to whole subtrees for a period.
+
+**Left.** The cut can come before the names. Fewer than ten are not named, since they fit one message, and neither are subkeys. A later witness that has not heard gives the yes again, which is limit B.
