@@ -6,9 +6,11 @@ A coordinator dropped a member while her daemon sent 10,500 facts of 100 teams t
 
 The daemon dials again in time, but only the two devices' own teams go first (`own_teams.rs`). Other news has one subtree's share of the search and of the link. [Bug 2304](bug-2304-an-enrollment-waits-behind-its-sponsors.md) is the same for enrollments.
 
-**Fix.** Once the leader has found a backlog, each side names its latest rosters, marks of subkeys and enrollments of members (`meeting/transfer/news.rs`). The peer asks for those that it lacks, and they share the own teams' half of the link. Of each kind, 16 are the very latest, and 16 more are shared down the tree, so a thief's later facts leave each other subtree its latest.
+**Fix.** Once a backlog has begun to cross, each side names its latest rosters, marks of subkeys and enrollments of members (`meeting/transfer/news.rs`). The peer asks for those that it lacks, and they share the own teams' half of the link. Of each kind, 16 are the very latest, and 16 more are shared down the tree, so a thief's later facts leave each other subtree its latest.
 
 **Weighed.** Pushing them unasked needs no message. But it would send up to 14 KB again in every cut meeting, which is all that a poor link carries. Narrow questions would serve only the listener, and the daemon with news dials.
+
+**Wrong guess.** At first the names went as soon as the backlog was found. In meetings of 0.5 s on a weak link, 359 of 700 facts then crossed, where all had.
 
 **Tests.** `the_latest_roster_overtakes_a_backlog_of_many_teams` and the two on subkeys behind it, and `thieves/bounded_floods/news.rs`.
 

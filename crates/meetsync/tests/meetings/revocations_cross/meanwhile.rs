@@ -144,6 +144,12 @@ fn so_does_a_tablets_latest_although_a_thiefs_have_come_since() {
     assert_subkeys_overtake(1, 300);
 }
 
+#[test]
+#[should_panic(expected = "some wait behind the backlog")] // Known issue: bug 3273.
+fn so_do_more_than_are_named() {
+    assert_subkeys_overtake(40, 0);
+}
+
 fn assert_subkeys_overtake(honest: usize, junk: usize) {
     let net = Network::new();
     let replaced = |sponsor: &Member, count| {
