@@ -15,9 +15,10 @@ use crate::meeting::message::Message;
 use crate::meeting::progress::MeetingProgress;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{self, Tier};
-use crate::store::{Item, MAX_LATEST_ITEMS, View};
+use crate::store::{Item, View};
 
 pub const NUMBER: u8 = 73;
+const NAMES_LOOKED_UP: usize = 96;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NewsMessage {
@@ -72,7 +73,7 @@ impl News {
             NewsMessage::Names(List(names)) => {
                 self.has_heard_names = true;
                 let mut lacking = Vec::new();
-                for name in names.into_iter().take(MAX_LATEST_ITEMS) {
+                for name in names.into_iter().take(NAMES_LOOKED_UP) {
                     lacking.extend(view.items_named(&name)?.is_empty().then_some(name));
                 }
                 let want = (!lacking.is_empty()).then_some(NewsMessage::Want(List(lacking)));
