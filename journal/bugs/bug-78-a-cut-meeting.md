@@ -50,12 +50,14 @@ Her thief could as well revoke those tablets, so a refusal about the keys that s
 
 ## Keys below the carrier
 
-A carrier now names the admins and devices below its own key ahead of ten or more of their revocations (`meeting/transfer/news.rs`). When the meeting ends, the device takes the mark of each that it still trusts out of its agreements, if the peer's key is above it. The names in `Revoked` count in the same way.
+A carrier now names the admins and devices below its own key ahead of ten or more of their revocations (`meeting/transfer/news.rs`). When the meeting ends, no agreement so far gives a yes for those that the device still trusts, on a chain that has the peer's key. The names in `Revoked` count in the same way.
 
 **Tests.** `no_yes_follows_a_cut_meeting_with_the_admin_…`, and `a_thief_that_calls_keys_revoked_…` for the bounds on a liar.
 
-**Cost.** 8 bytes beside each 72. After such a cut the device denies no unknown key until its next complete meeting. With over about 120 keys left, it also refuses about some of their teammates, since an agreement keeps only so many spans.
+**Cost.** 8 bytes beside each 72. No honest key is refused.
+
+**Wrong guess.** At first their marks were cut out of the agreements. Those were then incomplete, so a lying admin stopped the denial of every unknown key. The simulator's seed 5 showed it.
 
 **Weighed.** The announced count alone would need no names. But a distant thief's flood makes the counts differ too, and every cut call of a coordinator would then stop her region's answers. Awaiting the names on disk would outlast a witness that has not heard, but that list widens to whole subtrees for a period.
 
-**Left.** The cut can come before the names. Fewer than ten are not named, since they fit one message, and neither are subkeys. A later witness that has not heard gives the yes again, which is limit B.
+**Left.** The cut can come before the names. Fewer than ten are not named, since they fit one message, and neither are subkeys. The device remembers 512, shared down the tree, and an app that is killed and resumes forgets them. A named key's other sponsor still gives it a yes, and a named admin's rosters stay in force. A later witness that has not heard gives the yes again, which is limit B.

@@ -12,7 +12,9 @@ use itertools::Itertools;
 use crate::Caps;
 use crate::meeting::{Agreement, cap_spans};
 use crate::store::address::{self, Span, Spans, Tier, shifted};
-use crate::store::{Generation, Subtree, SubtreeSet};
+use crate::store::{Generation, Subtree, SubtreeSet, in_fair_order};
+
+const MAX_CALLED_REVOKED: usize = 512;
 
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
@@ -31,6 +33,8 @@ pub(crate) struct Agreements {
     pub ended: Arc<Vec<u64>>,
     /// Whether a peer has refused this device since the start, for a fall that the facts bear out.
     pub was_refused: bool,
+    /// The subtrees of the keys that a peer above them has called revoked, each with the end of that meeting, latest first.
+    pub called_revoked: Arc<Vec<(Subtree, Duration)>>,
 }
 
 impl Agreements {
@@ -111,6 +115,14 @@ impl Agreements {
         self.ended = Arc::new(ended.map(|kept| kept.meeting).collect());
     }
 
+    /// Of too many, each subtree keeps a fair share.
+    pub fn note_called_revoked(&mut self, subtrees: Vec<Subtree>, now: Duration) {
+        let all = subtrees.into_iter().map(|it| (it, now)).chain(self.called_revoked.iter().cloned());
+        let mut all = in_fair_order(all.unique_by(|(it, _)| it.clone()).collect(), 1, |(it, _)| (it, 1));
+        all.truncate(MAX_CALLED_REVOKED);
+        self.called_revoked = Arc::new(all);
+    }
+
     /// Records that this device has declined a fact in `subtree`. If that was in a meeting, that meeting
     /// tracks it itself, and agrees there again if room is made.
     pub fn note_full(&mut self, subtree: &Subtree, in_meeting: Option<u64>) {
@@ -124,13 +136,9 @@ impl Agreements {
 
     /// Takes `subtree` out of the agreements that are affected, since this device is now known to lack facts there.
     pub fn withdraw(&mut self, subtree: &Subtree, is_affected: impl Fn(&Agreement) -> bool) {
-        self.withdraw_spans(&address::below(subtree), is_affected);
-    }
-
-    pub fn withdraw_spans(&mut self, withdrawn: &[Span], is_affected: impl Fn(&Agreement) -> bool) {
         for agreement in Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement)) {
             let spans = &mut Arc::make_mut(agreement).spans;
-            withdrawn.iter().for_each(|span| spans.remove(span.clone()));
+            address::below(subtree).into_iter().for_each(|span| spans.remove(span));
             cap_spans(spans, self.caps.kept_spans, self.caps.kept_span_bytes);
         }
     }

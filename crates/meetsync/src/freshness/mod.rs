@@ -39,6 +39,8 @@ pub(crate) struct AnswerContext<'a> {
     pub agreements: Arc<Vec<Arc<Agreement>>>,
     /// The meetings whose agreements a refusal has ended.
     pub ended: Arc<Vec<u64>>,
+    /// The keys that a peer above them has called revoked, and when.
+    pub called_revoked: Arc<Vec<(Subtree, Duration)>>,
     pub now: Duration,
     /// The age of the latest agreement, whether or not its witness is still trusted.
     pub age: Duration,

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 
@@ -54,9 +55,20 @@ impl AnswerContext<'_> {
             Ok(_) | Err(Staleness::NotAgreed { .. }) if is_unkept => self.support_by_whole_witness(grant)?,
             support => support,
         };
+        let support = self.unless_called_revoked(grant, support);
         let support = self.with_second_word(grant, self.with_chain_shown(&grant.id, support)?)?;
         let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+    }
+
+    /// Takes `support` away if it is older than an admin's word that a key down to `grant` is revoked.
+    fn unless_called_revoked(&self, grant: &Grant, support: Support) -> Support {
+        let (index, subtree) = (support?, grant.subtree());
+        let is_later = |at: Duration| self.agreements.get(index).is_some_and(|oldest| oldest.as_of <= at);
+        match self.called_revoked.iter().find(|(called, at)| is_later(*at) && called.holds(&subtree)) {
+            Some((called, _)) => Err(Staleness::NotAgreed { subtree: called.last().copied() }),
+            None => Ok(index),
+        }
     }
 
     pub(super) fn support_for_roster(

@@ -114,6 +114,7 @@ impl Device {
             trust,
             agreements: agreements.kept,
             ended: agreements.ended,
+            called_revoked: agreements.called_revoked,
             now,
             age: period.saturating_sub(left),
             period,

@@ -6,7 +6,6 @@ use crate::device::{Device, Error};
 use crate::fact::Role;
 use crate::meeting::{Agreement, OwnChains};
 use crate::store::Subtree;
-use crate::store::address::Tier;
 
 impl Device {
     /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
@@ -31,30 +30,26 @@ impl Device {
         }
     }
 
-    /// Ends the agreements on the marks of the admins and devices that a peer has called revoked, in a meeting that has not
+    /// No agreement so far gives a yes for the admins and devices that a peer has called revoked, in a meeting that has not
     /// brought their revocations. Only those below it count: its thief could as well revoke them.
-    pub(super) fn note_called_revoked(&self, subtree: &Subtree, names: &[[u8; 8]]) {
-        let Some(peer) = subtree.last() else { return };
-        let (mut marks, mut is_unread) = (Vec::new(), false);
-        for name in names {
-            let mut add = || -> Result<(), Error> {
-                let trust = self.trust()?;
-                let Some(key) = trust.view().key_with_prefix(name)? else { return Ok(()) };
-                let grants = trust.live_grants(&key)?;
-                let is_below = grants.iter().any(|it| it.role != Role::Subkey && it.chain.contains(peer));
-                if is_below && !trust.is_revoked(&key)? {
-                    marks.extend(
-                        grants.iter().map(|it| Tier::of_mark(it.role).slot(&it.chain, it.role, &key)),
-                    );
-                }
-                Ok(())
+    pub(super) fn note_called_revoked(&self, peer: &Subtree, names: &[[u8; 8]]) {
+        let below = |name| -> Result<Vec<Subtree>, Error> {
+            let trust = self.trust()?;
+            let grants = match trust.view().key_with_prefix(name)? {
+                Some(key) if !trust.is_revoked(&key)? => trust.live_grants(&key)?,
+                _ => Vec::new(),
             };
-            is_unread |= add().is_err();
-        }
-        // It cannot tell which keys are meant.
-        marks.extend(is_unread.then(|| Tier::RevokedMembers.subtree(subtree)));
-        if !marks.is_empty() {
-            self.0.agreements.lock().withdraw_spans(&marks, |_| true);
+            let members = grants.into_iter().filter(|it| it.role != Role::Subkey);
+            Ok(members
+                .filter(|it| peer.last().is_some_and(|key| it.chain.contains(key)))
+                .map(|it| it.subtree())
+                .collect())
+        };
+        // After a failed read it cannot tell which key is meant.
+        let subtrees =
+            Vec::from_iter(names.iter().flat_map(|it| below(it).unwrap_or_else(|_| vec![peer.clone()])));
+        if !subtrees.is_empty() {
+            self.0.agreements.lock().note_called_revoked(subtrees, self.clock().uptime());
         }
     }
 

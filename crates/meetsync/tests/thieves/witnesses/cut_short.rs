@@ -78,9 +78,7 @@ fn no_yes_follows_a_cut_meeting_with_the_admin_who_brings_her_own_revocations() 
             net.meet_at(std::time::Duration::from_micros(250), order([&carrier, &gate]), 2.0, || false);
             assert!(stolen.iter().any(|tablet| !is_revoked(&gate, tablet)));
             stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
-            assert!(net.teams[1..].iter().all(|team| says_yes(&gate, &team[1])));
-            complete(&carrier, &gate);
-            assert!(net.teams[0].iter().all(|member| gate.is_trusted(&member.key()).unwrap()));
+            assert!(net.teams.iter().all(|team| says_yes(&gate, &team[1])));
         });
     }
 }
@@ -99,6 +97,8 @@ fn a_thief_that_calls_keys_revoked_stops_a_yes_only_for_those_that_it_could_revo
         tell(&own[0], &gate, vec![vec![message]]);
         assert_no_yes(&gate, &own[1]);
         assert!(named[1..].iter().copied().chain(&own[2..]).all(|member| says_yes(&gate, member)));
+        assert!(!gate.is_trusted(&meetsync::fact::Key([7; 32])).unwrap());
+        net.clock.advance(std::time::Duration::from_secs(1));
         complete(&witness, &gate);
         assert!(says_yes(&gate, &own[1]));
     }
