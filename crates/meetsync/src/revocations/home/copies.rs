@@ -8,6 +8,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::contents::Contents;
+use super::file::count;
 use crate::fact::NetworkId;
 use crate::platform::{Disk, Job};
 use crate::revocations::{HomeFile, HomeRecord, Label, NAMES, REVOCATIONS, Reading};
@@ -74,10 +75,9 @@ impl Copies {
         }
         let is_lost = failure.is_some() && now >= *self.unreadable_since.get_or_insert(now) + PATIENCE;
         if !self.is_checked {
-            self.check(failure, is_lost)?;
-            self.note_found(contents);
+            self.check(contents.counts(), failure, is_lost)?;
         }
-        self.seen.iter_mut().for_each(|reading| reading.records = Vec::new());
+        self.seen.iter_mut().for_each(Reading::drop_records);
         if is_lost {
             self.give_up_unread();
         }
@@ -85,35 +85,48 @@ impl Copies {
     }
 
     /// Compares what was found with what the latest labels need.
-    fn check(&mut self, failure: Option<StoreError>, is_lost: bool) -> Result<()> {
+    fn check(&mut self, counts: [usize; 2], failure: Option<StoreError>, is_lost: bool) -> Result<()> {
         let labels = self.seen.iter().filter_map(|reading| reading.label).collect_vec();
         let edition = labels.iter().map(|label| label.edition).max().unwrap_or(0);
         let is_latest = |reading: &&Reading| reading.label.is_none_or(|label| label.edition == edition);
-        let latest = || self.seen.iter().filter(is_latest);
-        let found = latest().flat_map(|reading| &reading.records).unique().counts_by(HomeRecord::kind);
-        let needed = [REVOCATIONS, NAMES]
-            .map(|kind| latest().filter_map(|it| Some(it.label?.needed[kind])).max().unwrap_or(0));
-        let lacks_some = (0..2).any(|kind| found.get(&kind).copied().unwrap_or(0) < needed[kind]);
+        let latest = self.seen.iter().filter(is_latest).collect_vec();
+        let tallies = [REVOCATIONS, NAMES].map(|kind| Tally::of(&latest, kind));
+        let lacks_some = tallies.iter().any(|tally| tally.is_loss);
         let is_unlabelled = self.seen.iter().any(|reading| reading.is_partial && reading.label.is_none());
         let may_lack_some = is_unlabelled || (labels.is_empty() && self.was_made);
-        if let Some(error) =
-            failure.filter(|_| lacks_some || labels.is_empty() || (is_unlabelled && !is_lost))
-        {
-            return Err(error);
-        }
+        let failure = failure.filter(|_| lacks_some || labels.is_empty() || (is_unlabelled && !is_lost));
+
+        // Each file that could be read gets the whole union and this label, also while another is awaited.
         let own = &mut self.label;
         labels.iter().for_each(|label| own.loss |= label.loss);
+        own.edition = edition;
+        for ((needed, count), tally) in own.needed.iter_mut().zip(counts).zip(&tallies) {
+            let awaited = if failure.is_some() { tally.missing } else { 0 };
+            *needed = if *needed > 0 || tally.is_needed { count.saturating_add(awaited) } else { 0 };
+        }
+        if let Some(error) = failure {
+            return Err(error);
+        }
         own.loss.is_new |= lacks_some || may_lack_some;
         own.loss.is_alarm |= lacks_some;
-        (own.edition, own.needed) = (edition, [0, 1].map(|kind| needed[kind].max(own.needed[kind])));
+        // The count falls, so an old file must not stand in with a record that it no longer includes.
+        own.edition = edition.saturating_add(tallies.iter().any(|tally| tally.missing > 0).into());
         self.is_checked = true;
         Ok(())
     }
 
-    /// Each file gets the whole union, so from now on all of that must be found.
-    fn note_found(&mut self, contents: &Contents) {
-        for (needed, found) in self.label.needed.iter_mut().zip(contents.counts()) {
-            *needed = if *needed > 0 { found } else { 0 };
+    /// While any record of a kind is needed, all are counted, or the others could make up for it.
+    pub fn count_all(&mut self, contents: &Contents) {
+        for (needed, count) in self.label.needed.iter_mut().zip(contents.counts()) {
+            *needed = if *needed > 0 { count.max(*needed) } else { 0 };
+        }
+    }
+
+    /// The log and the second copy have all the revocations.
+    pub fn note_stored(&mut self, contents: &Contents) {
+        self.label.needed[REVOCATIONS] = 0;
+        for file in &mut self.files {
+            file.note_stored(contents.records(), contents.counts()[REVOCATIONS]);
         }
     }
 
@@ -177,6 +190,33 @@ impl Copies {
             outcome = outcome.and(rewritten);
         }
         outcome
+    }
+}
+
+/// How the records of one kind compare with the labels, in the files of one edition.
+struct Tally {
+    /// A label needs them, or a crash has come before one could say.
+    is_needed: bool,
+    missing: usize,
+    /// Some that are missing may be nowhere else.
+    is_loss: bool,
+}
+
+impl Tally {
+    fn of(files: &[&Reading], kind: usize) -> Self {
+        let needed_by = |file: &Reading| file.label.map(|label| label.needed[kind]);
+        let needed = files.iter().filter_map(|file| needed_by(file)).max().unwrap_or(0);
+        // Behind an earlier label lie records that the last one has counted.
+        let (last, earlier): (Vec<&Reading>, Vec<_>) =
+            files.iter().partition(|it| needed_by(it) == Some(needed));
+        let counted = last.iter().flat_map(|file| file.counted());
+        let found = count(counted.chain(earlier.iter().flat_map(|file| &file.records)), kind);
+        let are_stored = || kind == REVOCATIONS && last.iter().any(|file| file.has_all_unstored());
+        Self {
+            is_needed: needed > 0 || found < count(files.iter().flat_map(|file| &file.records), kind),
+            missing: needed.saturating_sub(found),
+            is_loss: found < needed && !are_stored(),
+        }
     }
 }
 

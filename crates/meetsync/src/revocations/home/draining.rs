@@ -106,7 +106,7 @@ impl Home {
         let Some(later) = state.contents.records().strip_prefix(&records[..]) else { return Ok(false) };
         let later = later.to_vec();
         if has_all && later.is_empty() {
-            state.copies.label.needed[REVOCATIONS] = 0;
+            state.copies.note_stored(&state.contents);
         }
         state.copies.label.loss.is_uncopied &= !is_all_copied;
         if let Some(staying) = staying.filter(|_| state.copies.unread() == 0) {

@@ -46,10 +46,31 @@ pub struct Label {
 
 impl Label {
     /// It is written in place. A write that is cut short spoils one of the two at most, and so does a flipped bit.
-    fn to_bytes(self) -> Vec<u8> {
-        let mut bytes = frame(&self);
+    fn to_bytes(self, extent: Extent) -> Vec<u8> {
+        let mut bytes = frame(&(self, extent));
         bytes.resize(LABEL_BYTES, 0);
         bytes.repeat(2)
+    }
+
+    /// One of release 0.2.0 has no extent, and counts the whole file.
+    fn from_bytes(bytes: &[u8]) -> Option<(Self, Extent)> {
+        let without_extent = || Some((unframe(bytes)?.0, Extent::up_to(u64::MAX)));
+        unframe(bytes).map(|(both, _)| both).or_else(without_extent)
+    }
+}
+
+/// Which records of its own file a label has counted, so that no other can make up for one that is lost.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Extent {
+    end: u64,
+    /// The log and the second copy had the `stored` revocations that lie before this.
+    stored_end: u64,
+    stored: usize,
+}
+
+impl Extent {
+    fn up_to(end: u64) -> Self {
+        Self { end, ..Self::default() }
     }
 }
 
@@ -167,6 +188,40 @@ pub struct Reading {
     pub failure: Option<StoreError>,
     /// A read has failed that may have hidden records.
     pub is_partial: bool,
+    extent: Extent,
+    /// Where each of the records ends.
+    ends: Vec<u64>,
+}
+
+impl Reading {
+    /// The records that the file had when its label was written.
+    pub(super) fn counted(&self) -> &[HomeRecord] {
+        self.before(self.extent.end)
+    }
+
+    /// Whether it has each revocation that its label needs, but for those that the log and the second copy had.
+    pub(super) fn has_all_unstored(&self) -> bool {
+        let [all, stored] = [self.extent.end, self.extent.stored_end].map(|end| self.revocations_before(end));
+        let found = all.saturating_sub(stored).saturating_add(self.extent.stored);
+        self.label.is_some_and(|label| found >= label.needed[REVOCATIONS])
+    }
+
+    pub(super) fn drop_records(&mut self) {
+        (self.records, self.ends) = Default::default();
+    }
+
+    fn before(&self, end: u64) -> &[HomeRecord] {
+        &self.records[..self.ends.partition_point(|its| *its <= end)]
+    }
+
+    fn revocations_before(&self, end: u64) -> usize {
+        count(self.before(end), REVOCATIONS)
+    }
+}
+
+/// How many different records of that kind there are.
+pub(super) fn count<'r>(records: impl IntoIterator<Item = &'r HomeRecord>, kind: usize) -> usize {
+    records.into_iter().filter(|record| record.kind() == kind).unique().count()
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -191,9 +246,9 @@ pub struct HomeFile {
     handle: Option<Arc<dyn File>>,
     condition: Condition,
     /// `None` if it must be written again.
-    label: Option<Label>,
-    /// Where its records end.
-    end: u64,
+    label: Option<(Label, Extent)>,
+    /// That of all its records.
+    extent: Extent,
     /// It has so many of the home's records from the first on, and those that were `found`.
     saved: usize,
     found: HashSet<HomeRecord>,
@@ -220,7 +275,7 @@ impl HomeFile {
             handle,
             condition: Condition::Unread,
             label,
-            end: FIRST_RECORD,
+            extent: Extent::up_to(FIRST_RECORD),
             saved,
             found,
         }
@@ -232,26 +287,25 @@ impl HomeFile {
 
     /// Gives the file `name` of `to` the records and the losses of the one on `from`.
     pub(in crate::revocations) fn unite(name: &str, from: &dyn Disk, to: Arc<dyn Disk>) -> Result<()> {
-        let read = |disk: &dyn Disk| -> Result<(Label, Vec<HomeRecord>)> {
-            let (Reading { label, records, failure, .. }, ..) = read_file(&*files::open(disk, name)?);
-            failure
-                .map_or_else(|| Ok((label.unwrap_or_default(), records.into_iter().unique().collect())), Err)
+        let read = |disk: &dyn Disk| -> Result<(Label, Reading)> {
+            let (mut reading, ..) = read_file(&*files::open(disk, name)?);
+            reading.failure.take().map_or_else(|| Ok((reading.label.unwrap_or_default(), reading)), Err)
         };
         let both = [read(&*to)?, read(from)?];
-        let all = both.iter().flat_map(|(_, records)| records).unique().cloned().collect_vec();
-        let count = |records: &[HomeRecord], kind| records.iter().filter(|it| it.kind() == kind).count();
+        let all = both.iter().flat_map(|(_, reading)| &reading.records).unique().cloned().collect_vec();
         let mut united = Label::default();
-        for (label, records) in &both {
+        for (label, reading) in &both {
             united.loss |= label.loss;
             united.edition = united.edition.max(label.edition);
             for kind in [REVOCATIONS, NAMES].into_iter().filter(|kind| label.needed[*kind] > 0) {
-                // The other file's records are no stand-in for any that this one has lost.
-                let needed = label.needed[kind].saturating_add(count(&all, kind) - count(records, kind));
+                // Other records are no stand-in for any that this one has lost.
+                let others = count(&all, kind) - count(reading.counted(), kind);
+                let needed = label.needed[kind].saturating_add(others);
                 united.needed[kind] = united.needed[kind].max(needed);
             }
         }
-        let [(label, records), _] = &both;
-        if united == *label && all.len() == records.len() {
+        let [(label, reading), _] = &both;
+        if united == *label && all.len() == reading.records.iter().unique().count() {
             return Ok(());
         }
         // Maintenance gives it its room.
@@ -284,15 +338,23 @@ impl HomeFile {
             }
         };
         let (reading, labels, bytes) = read_file(&*file);
-        self.end = self.end.max(FIRST_RECORD + bytes.len() as u64);
+        self.extent.end = self.extent.end.max(FIRST_RECORD + bytes.len() as u64);
         if reading.failure.is_none() {
             // A process that was killed may have left them in the page cache alone.
             let is_durable =
                 bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
             self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
-            self.label =
-                reading.label.filter(|label| label.loss == Loss::default() && label.to_bytes() == labels);
-            (self.end, self.saved) = (FIRST_RECORD + bytes.len() as u64, 0);
+            let is_written = |it: &Label| it.loss == Loss::default() && it.to_bytes(reading.extent) == labels;
+            self.label = reading.label.filter(is_written).map(|label| (label, reading.extent));
+            let (known, end) = (
+                if self.is_read() { self.extent } else { reading.extent },
+                FIRST_RECORD + bytes.len() as u64,
+            );
+            // A stored record that is lost will be added again, among the others.
+            let has_stored =
+                known.stored_end <= end && reading.revocations_before(known.stored_end) == known.stored;
+            self.extent = if has_stored { Extent { end, ..known } } else { Extent::up_to(end) };
+            self.saved = 0;
             (self.condition, self.handle) = (Condition::Sound, Some(file));
         }
         reading
@@ -300,6 +362,13 @@ impl HomeFile {
 
     pub fn may_lack_some(&self, all: &[HomeRecord]) -> bool {
         all.iter().skip(self.saved).any(|record| !self.found.contains(record))
+    }
+
+    /// The log and the second copy have the revocations in `all`.
+    pub(super) fn note_stored(&mut self, all: &[HomeRecord], revocations: usize) {
+        if !self.may_lack_some(all) {
+            (self.extent.stored_end, self.extent.stored) = (self.extent.end, revocations);
+        }
     }
 
     /// Adds what it lacks of `all`, with one sync.
@@ -325,7 +394,7 @@ impl HomeFile {
         let file = file.ok_or(StoreError::Full)?;
         let size = file.size()?;
         // It has been alone, as while a store is provisioned, and so has twice the room.
-        if size == 2 * self.size - FIRST_RECORD && self.end == FIRST_RECORD {
+        if size == 2 * self.size - FIRST_RECORD && self.extent.end == FIRST_RECORD {
             _ = file.truncate(self.size);
         }
         if size >= self.size {
@@ -338,7 +407,7 @@ impl HomeFile {
         // The rest is only borrowed if it is taken from the reserve. The length shows that, also to a later start.
         let (borrowed, part) = (self.size - 1, self.size / TIGHT_PART);
         let borrows = free < self.reserve && size >= part;
-        let returnable = size.saturating_sub(self.end + part);
+        let returnable = size.saturating_sub(self.extent.end + part);
         if borrows && size == borrowed && (free + returnable).saturating_sub(part / 2) >= self.reserve {
             file.truncate(size - returnable).and_then(|()| file.sync())?;
             return Err(StoreError::Full);
@@ -363,12 +432,14 @@ impl HomeFile {
         let file = self.open();
         self.give_up();
         let Some(file) = file?.filter(|_| in_place) else { return self.save(label, all) };
-        file.write_at(&Label { needed: [0; 2], ..label }.to_bytes(), 0).and_then(|()| file.sync())?;
+        let blank = Label { needed: [0; 2], ..label }.to_bytes(Extent::default());
+        file.write_at(&blank, 0).and_then(|()| file.sync())?;
         let mut bytes = self.encode(all.iter());
         let end = FIRST_RECORD + bytes.len() as u64;
-        bytes.resize((end.max(self.end) - FIRST_RECORD) as usize, 0);
+        bytes.resize((end.max(self.extent.end) - FIRST_RECORD) as usize, 0);
         file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync())?;
-        self.note_saved(self.write_label(&*file, label).ok().map(|()| label), all, end);
+        self.note_saved(all, Extent::up_to(end));
+        _ = self.write_label(&*file, label);
         Ok(())
     }
 
@@ -376,23 +447,26 @@ impl HomeFile {
         let Some(file) = self.open()? else { return self.create(label, all) };
         let new = all[self.saved..].iter().filter(|record| !self.found.contains(record));
         let (bytes, before) = (self.encode(new), self.label.take());
-        let has_new_loss = before.is_none_or(|before| before.loss != label.loss);
+        let has_new_loss = before.is_none_or(|(before, _)| before.loss != label.loss);
+        let extent = Extent { end: self.extent.end + bytes.len() as u64, ..self.extent };
         if has_new_loss {
-            file.write_at(&Label { loss: label.loss, ..before.unwrap_or_default() }.to_bytes(), 0)?;
+            let (before, extent) = before.unwrap_or_default();
+            file.write_at(&Label { loss: label.loss, ..before }.to_bytes(extent), 0)?;
         }
         if !bytes.is_empty() {
-            file.write_at(&bytes, self.end)?;
+            file.write_at(&bytes, self.extent.end)?;
         }
         if has_new_loss || !bytes.is_empty() {
             // A failed sync may drop the records, so they are written again. If only the label lands even then, the next
             // start sees that they are lost.
             file.sync().inspect_err(|_| {
-                _ = file.write_at(&bytes, self.end);
-                _ = file.write_at(&label.to_bytes(), 0).and_then(|()| file.sync());
+                _ = file.write_at(&bytes, self.extent.end);
+                _ = file.write_at(&label.to_bytes(extent), 0).and_then(|()| file.sync());
             })?;
         }
-        let labelled = if before == Some(label) { Ok(()) } else { self.write_label(&*file, label) };
-        self.note_saved(labelled.is_ok().then_some(label), all, self.end + bytes.len() as u64);
+        self.note_saved(all, extent);
+        self.label = before.filter(|before| *before == (label, extent));
+        let labelled = if self.label.is_some() { Ok(()) } else { self.write_label(&*file, label) };
         if self.is_only_evidence(label) { Ok(labelled?) } else { Ok(()) }
     }
 
@@ -405,13 +479,17 @@ impl HomeFile {
         records.flat_map(|record| record.to_bytes().repeat(1 + usize::from(self.is_alone))).collect()
     }
 
-    fn write_label(&self, file: &dyn File, label: Label) -> std::io::Result<()> {
-        file.write_at(&label.to_bytes(), 0)?;
-        if self.is_only_evidence(label) { file.sync() } else { Ok(()) }
+    fn write_label(&mut self, file: &dyn File, label: Label) -> std::io::Result<()> {
+        file.write_at(&label.to_bytes(self.extent), 0)?;
+        if self.is_only_evidence(label) {
+            file.sync()?;
+        }
+        self.label = Some((label, self.extent));
+        Ok(())
     }
 
-    fn note_saved(&mut self, label: Option<Label>, all: &[HomeRecord], end: u64) {
-        (self.condition, self.label, self.end) = (Condition::Sound, label, end);
+    fn note_saved(&mut self, all: &[HomeRecord], extent: Extent) {
+        (self.condition, self.label, self.extent) = (Condition::Sound, None, extent);
         (self.saved, self.found) = (all.len(), HashSet::new());
     }
 
@@ -425,33 +503,36 @@ impl HomeFile {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             Err(_) => self.handle.take(),
         };
-        let is_whole = |file: &&Arc<dyn File>| file.size().map_or(true, |size| size >= self.end);
+        let is_whole = |file: &&Arc<dyn File>| file.size().map_or(true, |size| size >= self.extent.end);
         Ok(self.handle.as_ref().filter(|_| self.condition == Condition::Sound).filter(is_whole).cloned())
     }
 
     fn create(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
         self.give_up();
-        let (temporary, mut bytes) = (files::temporary_name(&self.name), label.to_bytes());
+        let records = self.encode(all.iter());
+        let extent = Extent::up_to(FIRST_RECORD + records.len() as u64);
+        let (temporary, mut bytes) = (files::temporary_name(&self.name), label.to_bytes(extent));
         bytes.resize(FIRST_RECORD as usize, 0);
-        bytes.extend(self.encode(all.iter()));
+        bytes.extend(records);
         let file = self.disk.create(&temporary)?;
         file.write_at(&bytes, 0)
             .and_then(|()| file.sync())
             .inspect_err(|_| _ = self.disk.remove(&temporary))?;
         self.disk.rename(&temporary, &self.name)?;
-        (self.handle, self.end) = (Some(file), bytes.len() as u64);
+        (self.handle, self.extent) = (Some(file), extent);
         self.disk.sync_names()?;
-        self.note_saved(Some(label), all, self.end);
+        self.note_saved(all, extent);
+        self.label = Some((label, extent));
         _ = self.pad();
         Ok(())
     }
 
     fn drop_zeros(&self) -> Result<()> {
         let file = self.disk.open(&self.name)?;
-        if file.size()? <= self.end {
+        if file.size()? <= self.extent.end {
             return Err(StoreError::Full);
         }
-        Ok(file.truncate(self.end).and_then(|()| file.sync())?)
+        Ok(file.truncate(self.extent.end).and_then(|()| file.sync())?)
     }
 }
 
@@ -462,7 +543,9 @@ fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
         reading.failure = Some(error);
         Vec::new()
     });
-    reading.label = labels.chunks(LABEL_BYTES).find_map(unframe).map(|(label, _)| label);
+    if let Some((label, extent)) = labels.chunks(LABEL_BYTES).find_map(Label::from_bytes) {
+        (reading.label, reading.extent) = (Some(label), extent);
+    }
     let bytes = read_records(file, &mut reading);
     (reading, labels, bytes)
 }
@@ -497,6 +580,7 @@ fn read_records(file: &dyn File, reading: &mut Reading) -> Vec<u8> {
         at += record.map_or(1, |(_, len)| len);
         if let Some(((origin, bytes), _)) = record {
             reading.records.push(HomeRecord { origin, bytes: bytes.into() });
+            reading.ends.push(FIRST_RECORD + at as u64);
             end = at;
         }
     }

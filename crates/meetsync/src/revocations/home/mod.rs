@@ -148,6 +148,7 @@ impl Home {
     /// The same, with a `round` that runs each file's job.
     fn save_in<T>(&self, state: &mut State, round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
         self.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
+        state.copies.count_all(&state.contents);
         let (saved, result) = state.copies.save(state.contents.records(), round);
         self.is_whole.store(saved == state.copies.len(), Ordering::Release);
         (saved, result)

@@ -159,7 +159,6 @@ fn a_start_gets_past_a_bad_sector_of_the_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for a person")] // Known issue: bug 992.
 fn harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record() {
     let net = Network::new();
     let (tablet, stored) = with_revocations(&net);

@@ -1,5 +1,6 @@
 //! A revocation goes through the home, so a disk with no room changes nothing about it.
 
+mod counting;
 mod damage;
 mod handing_on;
 mod many_harms;
