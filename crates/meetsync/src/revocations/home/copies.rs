@@ -69,7 +69,7 @@ impl Copies {
         let mut failure = None;
         for (file, seen) in self.files.iter_mut().zip(&mut self.seen).filter(|(it, _)| !it.is_read()) {
             let mut reading = file.read();
-            reading.records.iter().for_each(|record| contents.push(record.clone()));
+            reading.all().for_each(|record| contents.push(record.clone()));
             failure = failure.or(reading.failure.take().map(|error| unreadable(file, &error)));
             *seen = reading;
         }
@@ -213,7 +213,7 @@ impl Tally {
         let found = count(counted.chain(earlier.iter().flat_map(|file| &file.records)), kind);
         let are_stored = || kind == REVOCATIONS && last.iter().any(|file| file.has_all_unstored());
         Self {
-            is_needed: needed > 0 || found < count(files.iter().flat_map(|file| &file.records), kind),
+            is_needed: needed > 0 || found < count(files.iter().flat_map(|file| file.all()), kind),
             missing: needed.saturating_sub(found),
             is_loss: found < needed && !are_stored(),
         }

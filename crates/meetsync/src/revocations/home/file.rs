@@ -1,6 +1,7 @@
 //! One of the two files of the **home**. `ingest/home/` decides what goes in them.
 //!
-//! Its first block has the [`Label`], twice. Records with their own checksums follow, and then zeros, which hold the room, so a
+//! Its first sector has the [`Label`], twice, and after a failed sync the names of the keys whose records may be lost.
+//! Records with their own checksums follow, and then zeros, which hold the room, so a
 //! full disk does not stop it. It is valid at any length. The records are a set: their order means nothing, and one that
 //! comes back after a crash does no harm.
 
@@ -11,6 +12,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::contents::{bytes_of, merged_names};
+use super::doubts::revoked_name;
 use crate::fact::{Fact, NetworkId};
 use crate::platform::{Disk, File};
 use crate::store::files::CHECKSUM_BYTES;
@@ -40,7 +43,7 @@ pub struct Label {
     /// Counts the rewrites. The records of a file from before one are no stand-in for those that are needed.
     pub edition: u32,
     /// How many records of each kind must be found, since the log cannot stand in for them. It is written after they
-    /// are synced or that has failed, so a torn write is no loss.
+    /// are synced, or that has failed and their names have no room, so a torn write is no loss.
     pub needed: [usize; 2],
 }
 
@@ -50,6 +53,14 @@ impl Label {
         let mut bytes = frame(&(self, extent));
         bytes.resize(LABEL_BYTES, 0);
         bytes.repeat(2)
+    }
+
+    /// With these records of names behind it, if they fit.
+    fn to_sector(self, extent: Extent, names: &[HomeRecord]) -> Vec<u8> {
+        let mut bytes = self.to_bytes(extent);
+        bytes.extend(names.iter().flat_map(HomeRecord::to_bytes));
+        bytes.resize(SECTOR_BYTES, 0);
+        bytes
     }
 
     /// One of release 0.2.0 has no extent, and counts the whole file.
@@ -180,6 +191,19 @@ impl HomeRecord {
     }
 }
 
+/// What stands in for `records` behind a label. `None` if that lacks the room, or one has no name.
+fn names_for(records: &[&HomeRecord]) -> Option<Vec<HomeRecord>> {
+    let name = |record: &&HomeRecord| match record.kind() {
+        NAMES => Some((*record).clone()),
+        _ => Some(HomeRecord {
+            origin: Origin::Names { are_judged: !record.is_unjudged() },
+            bytes: revoked_name(&record.revocation()?)?.into(),
+        }),
+    };
+    let names = merged_names(&records.iter().map(name).collect::<Option<Vec<_>>>()?, |_, _| true);
+    (bytes_of(&names) <= (SECTOR_BYTES - 2 * LABEL_BYTES) as u64).then_some(names)
+}
+
 /// All that is intact in a file, also behind damage. No signature has been checked.
 #[derive(Default)]
 pub struct Reading {
@@ -188,12 +212,18 @@ pub struct Reading {
     pub failure: Option<StoreError>,
     /// A read has failed that may have hidden records.
     pub is_partial: bool,
+    /// The names that a failed sync has left behind the label.
+    pub unsynced: Vec<HomeRecord>,
     extent: Extent,
     /// Where each of the records ends.
     ends: Vec<u64>,
 }
 
 impl Reading {
+    pub(super) fn all(&self) -> impl Iterator<Item = &HomeRecord> {
+        self.records.iter().chain(&self.unsynced)
+    }
+
     /// The records that the file had when its label was written.
     pub(super) fn counted(&self) -> &[HomeRecord] {
         self.before(self.extent.end)
@@ -207,7 +237,7 @@ impl Reading {
     }
 
     pub(super) fn drop_records(&mut self) {
-        (self.records, self.ends) = Default::default();
+        (self.records, self.unsynced, self.ends) = Default::default();
     }
 
     fn before(&self, end: u64) -> &[HomeRecord] {
@@ -292,7 +322,7 @@ impl HomeFile {
             reading.failure.take().map_or_else(|| Ok((reading.label.unwrap_or_default(), reading)), Err)
         };
         let both = [read(&*to)?, read(from)?];
-        let all = both.iter().flat_map(|(_, reading)| &reading.records).unique().cloned().collect_vec();
+        let all = both.iter().flat_map(|(_, reading)| reading.all()).unique().cloned().collect_vec();
         let mut united = Label::default();
         for (label, reading) in &both {
             united.loss |= label.loss;
@@ -305,7 +335,7 @@ impl HomeFile {
             }
         }
         let [(label, reading), _] = &both;
-        if united == *label && all.len() == reading.records.iter().unique().count() {
+        if united == *label && all.len() == reading.all().unique().count() {
             return Ok(());
         }
         // Maintenance gives it its room.
@@ -344,7 +374,8 @@ impl HomeFile {
             let is_durable =
                 bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
             self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
-            let is_written = |it: &Label| it.loss == Loss::default() && it.to_bytes(reading.extent) == labels;
+            let is_written =
+                |it: &Label| it.loss == Loss::default() && it.to_sector(reading.extent, &[]) == labels;
             self.label = reading.label.filter(is_written).map(|label| (label, reading.extent));
             let (known, end) = (
                 if self.is_read() { self.extent } else { reading.extent },
@@ -445,8 +476,8 @@ impl HomeFile {
 
     fn save_once(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
         let Some(file) = self.open()? else { return self.create(label, all) };
-        let new = all[self.saved..].iter().filter(|record| !self.found.contains(record));
-        let (bytes, before) = (self.encode(new), self.label.take());
+        let new = all[self.saved..].iter().filter(|record| !self.found.contains(record)).collect_vec();
+        let (bytes, before) = (self.encode(new.iter().copied()), self.label.take());
         let has_new_loss = before.is_none_or(|(before, _)| before.loss != label.loss);
         let extent = Extent { end: self.extent.end + bytes.len() as u64, ..self.extent };
         if has_new_loss {
@@ -458,10 +489,16 @@ impl HomeFile {
         }
         if has_new_loss || !bytes.is_empty() {
             // A failed sync may drop the records, so they are written again. If only the label lands even then, the next
-            // start sees that they are lost.
+            // start doubts their keys, or else sees that they are lost.
             file.sync().inspect_err(|_| {
                 _ = file.write_at(&bytes, self.extent.end);
-                _ = file.write_at(&label.to_bytes(extent), 0).and_then(|()| file.sync());
+                let needed = [REVOCATIONS, NAMES]
+                    .map(|kind| label.needed[kind].saturating_sub(count(new.iter().copied(), kind)));
+                let first = match names_for(&new) {
+                    Some(names) => Label { needed, ..label }.to_sector(self.extent, &names),
+                    None => label.to_bytes(extent),
+                };
+                _ = file.write_at(&first, 0).and_then(|()| file.sync());
             })?;
         }
         self.note_saved(all, extent);
@@ -480,7 +517,7 @@ impl HomeFile {
     }
 
     fn write_label(&mut self, file: &dyn File, label: Label) -> std::io::Result<()> {
-        file.write_at(&label.to_bytes(self.extent), 0)?;
+        file.write_at(&label.to_sector(self.extent, &[]), 0)?;
         if self.is_only_evidence(label) {
             file.sync()?;
         }
@@ -539,13 +576,15 @@ impl HomeFile {
 /// Also returns the bytes of its labels and of its records.
 fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
     let mut reading = Reading::default();
-    let labels = files::read(file, 0, 2 * LABEL_BYTES).unwrap_or_else(|error| {
+    let labels = files::read(file, 0, SECTOR_BYTES).unwrap_or_else(|error| {
         reading.failure = Some(error);
         Vec::new()
     });
-    if let Some((label, extent)) = labels.chunks(LABEL_BYTES).find_map(Label::from_bytes) {
+    if let Some((label, extent)) = labels.chunks(LABEL_BYTES).take(2).find_map(Label::from_bytes) {
         (reading.label, reading.extent) = (Some(label), extent);
     }
+    reading.unsynced =
+        records_in(labels.get(2 * LABEL_BYTES..).unwrap_or_default()).map(|(it, _)| it).collect();
     let bytes = read_records(file, &mut reading);
     (reading, labels, bytes)
 }
@@ -574,18 +613,21 @@ fn read_records(file: &dyn File, reading: &mut Reading) -> Vec<u8> {
     }
     // A checksum may end in zeros, just past the last chunk.
     bytes.extend([0; CHECKSUM_BYTES]);
-    let (mut at, mut end) = (0, 0);
-    while at < bytes.len() {
-        let record = unframe::<(Origin, &[u8])>(&bytes[at..]);
-        at += record.map_or(1, |(_, len)| len);
-        if let Some(((origin, bytes), _)) = record {
-            reading.records.push(HomeRecord { origin, bytes: bytes.into() });
-            reading.ends.push(FIRST_RECORD + at as u64);
-            end = at;
-        }
-    }
-    bytes.truncate(end);
+    (reading.records, reading.ends) =
+        records_in(&bytes).map(|(it, end)| (it, FIRST_RECORD + end as u64)).unzip();
+    bytes.truncate(reading.ends.last().map_or(0, |end| (end - FIRST_RECORD) as usize));
     bytes
+}
+
+/// Each with the place where it ends.
+fn records_in(bytes: &[u8]) -> impl Iterator<Item = (HomeRecord, usize)> {
+    let first_from = |from: usize| {
+        (from..bytes.len()).find_map(|at| {
+            let ((origin, bytes), len) = unframe::<(Origin, &[u8])>(&bytes[at..])?;
+            Some((HomeRecord { origin, bytes: bytes.into() }, at + len))
+        })
+    };
+    std::iter::successors(first_from(0), move |(_, end)| first_from(*end))
 }
 
 fn frame(value: &impl Serialize) -> Vec<u8> {

@@ -217,8 +217,17 @@ fn and_further_such_runs_and_the_loss_of_either_file() {
     }
 }
 
-/// Only writes to the labels land. Those name no keys, so it raises the alarm.
+/// Only writes to the labels land.
 #[test]
 fn writes_that_both_disks_lose_bring_no_key_back() {
-    answers_again_after(&Tablet::new(), 1, true, true);
+    for count in [1, 60] {
+        answers_again_after(&Tablet::new(), count, true, true);
+    }
+}
+
+#[test]
+fn nor_do_they_need_the_operators_word() {
+    for count in [1, 30] {
+        assert!(answers_again_after(&Tablet::new(), count, true, true), "it has raised the alarm");
+    }
 }
