@@ -177,7 +177,17 @@ impl Copies {
         if has_any && !self.was_made {
             self.was_made = store.write_note(MADE, &()).is_ok();
         }
+        self.give_back_loans();
         has_all
+    }
+
+    /// Does so on each volume that this brings out of its reserve.
+    fn give_back_loans(&self) {
+        let loans = self.files.iter().filter_map(HomeFile::loan).collect_vec();
+        let volumes = loans.chunk_by(|one, other| one.shortfall == other.shortfall);
+        let ending =
+            volumes.filter(|loans| loans.iter().map(|it| it.frees).sum::<u64>() >= loans[0].shortfall);
+        ending.flatten().for_each(|loan| _ = loan.give_back());
     }
 
     /// Leaves them only `all`. One is written over in place while another has all that must stay.

@@ -24,6 +24,7 @@ const LABEL_BYTES: usize = 64;
 /// So many zeros end the records.
 const CHUNK_BYTES: usize = 16 << 10;
 const SECTOR_BYTES: usize = 512;
+const BLOCK_BYTES: u64 = 4096;
 /// Each failed read of a dying disk can take seconds.
 const MAX_BAD_SECTORS: usize = 24;
 const MAX_RECORD_BYTES: usize = 2048;
@@ -263,6 +264,20 @@ enum Condition {
     Spoilt,
 }
 
+pub(super) struct Loan {
+    file: Arc<dyn File>,
+    keeps: u64,
+    pub frees: u64,
+    /// How far the disk is in its reserve. Two files on one volume have the same.
+    pub shortfall: u64,
+}
+
+impl Loan {
+    pub fn give_back(&self) -> Result<()> {
+        Ok(self.file.truncate(self.keeps).and_then(|()| self.file.sync())?)
+    }
+}
+
 pub struct HomeFile {
     disk: Arc<dyn Disk>,
     name: String,
@@ -438,11 +453,6 @@ impl HomeFile {
         // The rest is only borrowed if it is taken from the reserve. The length shows that, also to a later start.
         let (borrowed, part) = (self.size - 1, self.size / TIGHT_PART);
         let borrows = free < self.reserve && size >= part;
-        let returnable = size.saturating_sub(self.extent.end + part);
-        if borrows && size == borrowed && (free + returnable).saturating_sub(part / 2) >= self.reserve {
-            file.truncate(size - returnable).and_then(|()| file.sync())?;
-            return Err(StoreError::Full);
-        }
         let wanted = if is_tight {
             part
         } else if borrows {
@@ -456,6 +466,16 @@ impl HomeFile {
             missing => file.write_at(&vec![0; missing as usize], size).and_then(|()| file.sync())?,
         }
         if wanted < self.size { Err(StoreError::Full) } else { Ok(()) }
+    }
+
+    /// The zeros that it has borrowed from the disk's reserve.
+    pub(super) fn loan(&self) -> Option<Loan> {
+        let file = self.handle.clone().filter(|_| self.condition == Condition::Sound)?;
+        let size = file.size().ok().filter(|size| *size == self.size - 1)?;
+        let shortfall = self.reserve.checked_sub(self.disk.free_bytes().ok()?).filter(|it| *it > 0)?;
+        let keeps = size.min(self.extent.end - FIRST_RECORD + self.size / TIGHT_PART);
+        let frees = size.next_multiple_of(BLOCK_BYTES) - keeps.next_multiple_of(BLOCK_BYTES);
+        Some(Loan { file, keeps, frees: frees.min(size - keeps), shortfall })
     }
 
     /// Leaves it only `all`. Unless `in_place`, a crash leaves the old records or the new.

@@ -121,7 +121,6 @@ fn nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment() {
 }
 
 #[test]
-#[should_panic(expected = "the home has kept the room")] // Known issue: bug 3303.
 fn nor_does_it_keep_one_there_that_had_little_to_spare() {
     assert_that_a_dip_ends(7);
 }
