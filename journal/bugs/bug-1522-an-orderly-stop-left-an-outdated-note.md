@@ -16,6 +16,12 @@ A token that must exist would put a file there for every device at all times. To
 **Cost.** Two system calls at a start, and an empty file until the next boot for each such outage. Without a writable `/dev/shm`, a restart on Linux costs a meeting.
 
 **What is left.** Android gives an app no memory that outlasts its process, so there it is forced. In one history the app hears a revocation while nothing can be changed, and is killed. In the other it is killed at rest. The next start finds the same bytes in both. To refuse in both is to give up the note, and buys only the time until the first witness that has not heard, since the revocation is gone either way.
-The same holds if `/dev/shm` is cleared in between, as systemd's `RemoveIPC` does at the last logout of a user who does not linger. The packaged unit does not hide that folder. The marked test is `a_kill_after_a_revocation_that_no_disk_and_no_memory_took_brings_back_no_yes`.
+The marked test is `a_kill_after_a_revocation_that_no_disk_and_no_memory_took_brings_back_no_yes`.
 
 **An independent check of that argument,** by reading: the two histories are alike, but this is a trade and no proof. To refuse in both costs one meeting after a kill, which ends by itself and needs no thief. It is true that a witness that has not heard brings the yes back either way.
+
+## Shared memory that is cleared
+
+Fixed. systemd's `RemoveIPC` clears a user's files there at the last logout, and the flag went with them. The note's stamp now covers the inode and time of one empty file, `/dev/shm/meetsync-UID`. What clears the flags clears that too, and so voids the note.
+
+It costs one empty file for each user, and a meeting after such a clearing and a restart. Another user who plants that file costs a meeting at each restart, and stops no start. A person who deletes the flag alone is not noticed. The test is `test_and_shared_memory_that_is_cleared`.
