@@ -45,6 +45,7 @@ impl Home {
     /// Returns whether it got anywhere. A disk that still takes nothing is no error: it is tried again.
     pub fn maintain(&self, host: &impl HomeHost) -> bool {
         let is_due = self.due_at.swap(NEVER, Ordering::Relaxed) != NEVER;
+        let applied_in = self.applied_in.load(Ordering::Acquire);
         // A file that is behind is mended whatever the state of the store.
         let is_mended = !is_due || self.mend(host.store());
         let has_unapplied = is_due && !self.unapplied.lock().is_empty();
@@ -63,7 +64,7 @@ impl Home {
             let retry_at = (self.clock.uptime() + RETRY_AFTER).as_secs();
             self.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }
-        applied.unwrap_or(false)
+        applied.is_ok_and(|has_applied| has_applied || self.applied_in.load(Ordering::Acquire) != applied_in)
     }
 
     fn mend(&self, store: &Store) -> bool {
