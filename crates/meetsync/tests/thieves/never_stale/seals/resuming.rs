@@ -298,3 +298,19 @@ fn the_second_copy_moves_to_its_new_place_though_the_store_is_lost_meanwhile() {
     ));
     assert!(home.path("home/store.revocations").is_file());
 }
+
+#[test]
+#[should_panic(expected = "Unconfirmed")] // Known issue: bug 4000.
+fn a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot() {
+    let (net, disk) = (Network::new(), FaultyDisk::default().with_birthmarks());
+    let platform = || Platform { disk: std::sync::Arc::new(disk.clone()), ..net.platform() };
+    let (owner, peer) = (&net.teams[0][4], &net.teams[1][4]);
+    let device = open_caught_up(platform(), &net.root, owner.identity(), settings());
+    disk.fail_writes_to(&["seal"]);
+    give(&device, &[net.depose(2)]);
+    drop(device);
+    disk.stop_failing();
+    let device = Device::open(platform(), owner.identity(), settings()).unwrap();
+    meet(&device, &net.device(peer, &[]));
+    assert!(device.is_trusted(&peer.key()).unwrap());
+}

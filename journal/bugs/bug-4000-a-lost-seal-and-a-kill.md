@@ -1,0 +1,11 @@
+# Bug 4000: a kill after a failed write of the seal counts as a boot
+
+**Found by** the simulator: 3300000888 with `--at-home`, and 3300000220 and 3300000739 with `--resuming`. **Open.** No answer is wrong.
+
+A seal that cannot be renewed is removed, or made hollow, so that no older backup passes for current. Maintenance writes it again within ten seconds of the disk's recovery. A start before that waits for a second word, as after a boot. If all witnesses lie in one branch, that needs an operator, which is [bug 2602](bug-2602-witnesses-of-one-branch-need-an-operator.md).
+
+No fix was built. To keep the old seal would let a backup that lacks a revocation vouch for itself. A hollow seal has 18 bits, all of which tell a copy. To try again at every job would only shorten the ten seconds, and in the third seed the disk still failed at the kill.
+
+The judge now counts such a start under bug 2602, if a write has failed and the disk really has no seal with contents. That is no fix: it keeps these seeds from hiding others.
+
+The marked test is `a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot`.
