@@ -12,4 +12,4 @@ A start was to cost the same at 10 and at 30 million facts, within 30%. [The fir
 Nearly all of the second row is the check of the second copy, which has 21 bytes a fact. It is in the background, but an app that is killed often pays it at each start.
 Checking only a part [lost a revocation](bug-1210-a-start-checks-a-sample.md), so it stays. The first row was not profiled. Its likely cause is that more tables are too large for a filter, and share fewer branches.
 
-It has no test, since it needs those sizes.
+The marked test, `a_start_reads_no_more_of_a_larger_second_copy`, shows the second row. The first needs those sizes.

@@ -8,6 +8,6 @@ A file that takes the rest of its room from the reserve now stops one byte short
 
 To stay small in the reserve was rejected: a disk that goes on filling would leave the home 1.25 MiB, and a restart would forget the revocations beyond that.
 
-**Cost.** Each dip writes 8.75 MiB, and maintenance looks every ten seconds while it lasts. Each file counts only its own zeros. So with a reserve above the default, where both can borrow from one volume, they [may keep the room](bug-3303-two-homes-keep-a-larger-reserve.md).
+**Cost.** Each dip writes 8.75 MiB, and maintenance looks every ten seconds while it lasts. Each file counted only its own zeros. So with a reserve above the default, where both can borrow from one volume, they [could keep the room](bug-3303-two-homes-keep-a-larger-reserve.md).
 
 The test is `nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment`.

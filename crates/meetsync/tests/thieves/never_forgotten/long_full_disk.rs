@@ -125,6 +125,25 @@ fn nor_does_it_keep_one_there_that_had_little_to_spare() {
     assert_that_a_dip_ends(7);
 }
 
+#[test]
+fn two_files_give_back_together_what_neither_could_alone() {
+    let scene = Tablet::new();
+    drop(scene.set_up(&[]));
+    let (whole, reserve) = (scene.read_home(0).len(), scene.settings().disk_reserve_bytes);
+    let leave_free = |bytes| scene.disks().into_iter().for_each(|disk| disk.leave_free(bytes));
+    (0..2).for_each(|folder| scene.remove_home(folder));
+    leave_free(reserve + whole as u64 / 2);
+    let tablet = scene.start();
+    for (shortfall, is_borrowed) in [(1, true), (whole, false)] {
+        leave_free(reserve - shortfall as u64);
+        // On one volume, each would see the other's zeros too.
+        scene.copy.leave_free(reserve - shortfall as u64 - u64::from(is_borrowed));
+        scene.net.clock.advance(Duration::from_secs(10));
+        maintain(&tablet);
+        assert_eq!([0, 1].map(|folder| scene.read_home(folder).len() > whole / 2), [is_borrowed; 2]);
+    }
+}
+
 /// Above its reserve, the disk has room for one of so many `parts` of the home.
 fn assert_that_a_dip_ends(parts: u64) {
     let scene = Tablet::new();

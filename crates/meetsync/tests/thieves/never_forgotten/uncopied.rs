@@ -89,6 +89,43 @@ fn a_later_start_does_not_read_again_what_the_home_stands_in_for() {
     scene.assert_no_yes_after_meetings(&wiped, &enrollments, &keys);
 }
 
+/// Compares what a later start reads, as `measure` counts it, with 30 revocations and with 300.
+fn assert_that_a_start_does_not_grow(harm: fn(&Tablet), measure: fn(&Tablet) -> u64) {
+    let [few, many] = [30, 300].map(|count| {
+        let scene = Tablet::with(Room::Small);
+        let (_, enrollments, revocations) = scene.junk();
+        provision_store_alone(
+            &scene,
+            &[&enrollments, &revocations[..count], &scene.net.filler(1000)].concat(),
+        );
+        maintain(&scene.start());
+        harm(&scene);
+        drop(scene.start());
+        scene.disks().into_iter().for_each(FaultyDisk::reset_usage);
+        let tablet = scene.start();
+        while let Ok(true) = tablet.maintain() {}
+        measure(&scene)
+    });
+    assert!(many < few * 13 / 10, "it grows from {few} to {many}");
+}
+
+#[test]
+#[should_panic(expected = "it grows")] // Known issue: bug 1470.
+fn a_start_reads_no_more_of_a_larger_second_copy() {
+    assert_that_a_start_does_not_grow(|_| (), |scene| scene.copy.usage().bytes_read);
+}
+
+#[test]
+#[should_panic(expected = "it grows")] // Known issue: bug 1544.
+fn nor_of_the_store_while_more_names_stand_in_for_that() {
+    assert_that_a_start_does_not_grow(lose_copy_on_a_full_disk, |scene| scene.store.usage().reads as u64);
+}
+
+#[test]
+fn the_reads_of_the_store_do_not_grow_without_those_names() {
+    assert_that_a_start_does_not_grow(|_| (), |scene| scene.store.usage().reads as u64);
+}
+
 #[test]
 fn revocations_with_no_room_at_home_are_not_seen_before_they_are_in_the_second_folder() {
     for is_copy_full in [false, true] {

@@ -37,11 +37,11 @@ fn a_record_that_lands_just_before_a_kill_makes_up_for_no_lost_one() {
 }
 
 #[test]
-fn the_next_start_counts_that_record_before_it_is_acknowledged() {
+fn the_next_start_counts_that_record_before_it_is_in_force() {
     let scene = Scene::new();
     scene.give_without_label(scene.full_tablet(&[]), &scene.revocation());
     let tablet = scene.start_on(scene.own_disks());
-    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::AlreadyHeld]);
+    assert!(is_revoked(&tablet, scene.stolen()));
     drop(tablet);
     scene.assert_that_its_loss_shows();
 }
@@ -51,11 +51,11 @@ fn a_start_that_waits_for_one_file_leaves_the_count_in_the_other() {
     let scene = Scene::new();
     give(&scene.full_tablet(&[]), &scene.revocation());
     let (name, at) = (scene.home_in(0), scene.place_in(0));
-    scene.disks[1].spoil(&name, 0);
+    scene.disks[0].corrupt(&name, |bytes| bytes[at..at + 32].fill(0));
+    scene.disks[1].spoil(&name, at);
     drop(scene.start_on(scene.own_disks()));
     scene.disks[1].stop_failing();
     scene.disks[1].remove(&name).unwrap();
-    scene.disks[0].corrupt(&name, |bytes| bytes[at..at + 32].fill(0));
     scene.disks[0].stop_failing();
     assert!(
         !scene.comes_to_trust(&scene.start_on(scene.own_disks()), &[], scene.stolen()),

@@ -231,3 +231,9 @@ fn nor_do_they_need_the_operators_word() {
         assert!(answers_again_after(&Tablet::new(), count, true, true), "it has raised the alarm");
     }
 }
+
+#[test]
+#[should_panic(expected = "it has raised the alarm")] // Known issue: bug 1800.
+fn nor_do_more_than_a_label_can_name() {
+    assert!(answers_again_after(&Tablet::new(), 60, true, true), "it has raised the alarm");
+}
