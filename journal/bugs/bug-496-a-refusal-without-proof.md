@@ -26,3 +26,14 @@ The spare drops the deepest keys of the busiest subtree first, so an admin's rev
 
 A full disk has the revocation itself, and shows it. Only beyond thousands in one subtree is there just a name, which is limit A for the peer. See [the home](../home.md).
 That case keeps a test, which is expected to fail: `nor_does_one_whose_revocation_left_only_a_name`.
+
+## Two histories, for a name
+
+Tablet T has agreed with witness W, and then calls depot D of another team. D sends `Refuse` with no revocation.
+
+1. D is honest. It has verified T's revocation, and kept only the name.
+2. D is stolen and not yet revoked. Nobody has revoked T.
+
+The thief holds D's key, and a name is the first 8 bytes of T's public key. So it can send every byte that the honest D could, in any protocol. To refuse in the first, T must refuse in the second, about itself and so about its subkeys, and about its whole team if the name is its admin's. The thief can repeat that after each of T's meetings, and at every device in reach. That breaks promise 11.
+
+This covers any refuser that may not revoke the named key. One that may, such as T's own admin, could be believed, and that was not built. It would have to keep only a name for a key of its own branch, and can still end the doubt by revoking that key.

@@ -39,3 +39,12 @@ In both the error names the file. A person can copy what is readable with `ddres
 
 **Partly fixed.** A manifest that fails before and after another file could be read now counts as lost (`unless_bad_sector` in `store/files.rs`), and its marked test passes. That costs a repair and a meeting, where it took a person. `NoFalseDamage` counts that sector as harm.
 The note of the bad sectors is read by the same rule. It used to count as empty after any failed read.
+
+## Two histories, for the second copy
+
+The store is wiped, and one sector of the second copy cannot be read. It had the only copy of the acknowledged revocation of K, and nothing shows which key that was.
+
+1. The sector never comes back.
+2. It comes back just after the time by which the device would have answered in the first.
+
+Until then both look alike. To answer is to say yes for K on the word of a witness that has not heard, although the device still has the revocation. Only the disk can bring this about, and every copy is out of reach, which is limit C. So it goes on refusing.
