@@ -22,4 +22,4 @@ It matters for an honest device whose admin was revoked: a phone may kill it whi
 `draw_marks` passes over the marks in the order of the tree, and holds at each level only the 8,192 that can still be drawn. By arithmetic that is under 1 MB for each level, whatever the store's size. The draw itself is as before.
 `a_flood_is_not_held_and_leaves_its_neighbour_a_turn` tests that bound. **The nine processes were not measured again,** so it is not shown that this was all of the 16 MiB, and the list is still not counted against the meetings' memory.
 
-`a_refused_call_does_not_hold_every_mark` counts all that both sides allocate in one such call, beside 20,000 sponsors.
+`a_refused_call_does_not_hold_every_mark` counts all that both sides allocate in one such call, beside 20,000 sponsors. It allows 3 MiB, and with the old draw put back it saw 7.9 MB. So the cost was by sponsor, about 330 bytes each, which for 40,000 is most of the 16 MiB.

@@ -7,10 +7,11 @@
 //! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
 //! the log, so no later fact changes it: a thief can empty none, and a signer's fall finds the main lane free.
 
+use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -42,13 +43,18 @@ struct Signer {
     was_live: Vec<Range<Position>>,
 }
 
+/// The known signers of the orphans that are held, each with the end of the log when it was looked up. No later fact
+/// changes the room of an orphan from before that. A meeting counts the room anew for each of its messages.
+#[derive(Default)]
+pub(super) struct KnownSigners(RefCell<HashMap<Key, (Position, Arc<Signer>)>>);
+
 pub(super) struct Room<'a> {
     view: &'a View,
     is_for_quiet: bool,
     /// They are counted only once some room is needed.
     uncounted: Option<&'a Orphans>,
     /// Those that have been looked up.
-    signers: HashMap<Key, Option<Rc<Signer>>>,
+    signers: HashMap<Key, Option<Arc<Signer>>>,
     by_signer: HashMap<(Lane, Key), usize>,
     by_subtree: HashMap<(Lane, Subtree), usize>,
     by_unknown: usize,
@@ -84,7 +90,7 @@ impl<'a> Room<'a> {
             if is_quiet != self.is_for_quiet {
                 continue;
             }
-            match self.signer(key)? {
+            match self.signer_of_held(&held.signers, key, at)? {
                 Some(signer) if signer.known_since <= at => _ = self.charge(&signer, at),
                 signer => by_strangers.push((at, signer)),
             }
@@ -120,10 +126,25 @@ impl<'a> Room<'a> {
         self.view.caps().orphans_in_network.div_ceil(if self.is_for_quiet { QUIET_PART } else { 1 }) >> depth
     }
 
-    fn signer(&mut self, key: Key) -> Result<Option<Rc<Signer>>> {
+    fn signer_of_held(
+        &mut self,
+        known: &KnownSigners,
+        key: Key,
+        at: Position,
+    ) -> Result<Option<Arc<Signer>>> {
+        let mut known = known.0.borrow_mut();
+        if let Some((_, signer)) = known.get(&key).filter(|(as_of, _)| at < *as_of) {
+            return Ok(Some(signer.clone()));
+        }
+        let signer = self.signer(key)?;
+        known.extend(signer.clone().map(|signer| (key, (self.view.end(), signer))));
+        Ok(signer)
+    }
+
+    fn signer(&mut self, key: Key) -> Result<Option<Arc<Signer>>> {
         Ok(match self.signers.entry(key) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(new) => new.insert(Signer::find(self.view, key)?.map(Rc::new)).clone(),
+            Entry::Vacant(new) => new.insert(Signer::find(self.view, key)?.map(Arc::new)).clone(),
         })
     }
 

@@ -93,6 +93,10 @@ impl OrphanList {
         self.is_outdated.store(true, Release);
     }
 
+    pub fn release_memory(&self) {
+        self.listed.lock().iter_mut().for_each(|orphans| orphans.signers = Default::default());
+    }
+
     pub fn needs_maintenance(&self, store: &Store) -> bool {
         let (Some(failed_at), Ok(view)) = (self.upkeep.try_lock(), store.view()) else {
             return false;

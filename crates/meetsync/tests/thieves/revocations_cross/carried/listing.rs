@@ -187,3 +187,19 @@ fn either_side_lists_them_in_short_calls_and_the_orphans_then_cross() {
         assert_eq!(count_held(&peer, &lost), 1);
     });
 }
+
+#[test]
+fn the_reads_for_an_orphan_do_not_grow_with_the_signers_of_those_before_it() {
+    let [few, many] = [200, 1600].map(|count| {
+        let net = Network::new();
+        let signers = net.teams.iter().cycle().take(count).map(|team| net.enroll(&team[0], Role::Device));
+        let (known, orphans): (Vec<_>, Vec<_>) =
+            signers.map(|it| (it.enrollment(), net.revoke(&it, &net.enroll(&it, Role::Subkey)))).unzip();
+        let [holder, peer] = [20, 22].map(|team| device(&net, &net.teams[team][4], &known));
+        give(&holder, &orphans);
+        let reads = work_of(|| _ = complete(&holder, &peer));
+        assert_eq!(count_held(&peer, &orphans), count);
+        reads / count
+    });
+    assert!(many < 2 * few, "{few} reads for each, and {many}");
+}
