@@ -1,9 +1,10 @@
 //! Gives and hears the accounts of revoked keys in full subtrees, and fetches those that this side has room for.
 
 use super::left_behind::{LeftBehind, RevokedIn};
-use super::mark_search::{self, MarkMessage, MarkSearch};
+use super::mark_search::{self, MAX_QUESTIONS, MarkMessage, MarkSearch};
 use crate::Caps;
 use crate::meeting::codec::{List, ShortId};
+use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Subtree;
@@ -13,8 +14,8 @@ pub struct Accounts {
     salt: [u8; 32],
     left_behind: LeftBehind,
     mark_search: MarkSearch,
-    /// The span whose marks the peer has asked about, until it is answered.
-    asked: Option<Span>,
+    /// The spans whose marks the peer has asked about, until they are answered.
+    asked: Vec<Span>,
     /// The bytes of the marks that either side has listed.
     listed_bytes: u64,
 }
@@ -27,9 +28,14 @@ pub enum Reply {
 }
 
 impl Accounts {
-    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
-        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt, caps));
-        Self { salt: *salt, left_behind, mark_search, asked: None, listed_bytes: 0 }
+    pub fn new(parameters: &Parameters, caps: &Caps) -> Self {
+        // On a slow link, a late revocation would wait for seconds behind the lists.
+        let (salt, most_asked) = (
+            &parameters.salt,
+            if parameters.takes_several_questions && !parameters.is_slow { MAX_QUESTIONS } else { 1 },
+        );
+        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt, most_asked, caps));
+        Self { salt: *salt, left_behind, mark_search, asked: Vec::new(), listed_bytes: 0 }
     }
 
     pub fn note_full(&mut self, subtree: &Subtree) {
@@ -68,8 +74,8 @@ impl Accounts {
 
     pub fn hear_of_marks(&mut self, host: &Host, message: MarkMessage) -> Result<Option<Reply>> {
         match message {
-            MarkMessage::Ask(_) if self.asked.is_some() => return Err(Failure::OUT_OF_TURN),
-            MarkMessage::Ask(span) => self.asked = Some(span.resolve()?),
+            MarkMessage::Ask(_) if self.asked.len() == MAX_QUESTIONS => return Err(Failure::OUT_OF_TURN),
+            MarkMessage::Ask(span) => self.asked.push(span.resolve()?),
             MarkMessage::Listed(List(marks)) => {
                 let lacked = self.mark_search.hear_list(&host.view()?, &marks)?;
                 self.note_listed(host, &marks)?;
@@ -84,21 +90,26 @@ impl Accounts {
         Ok(None)
     }
 
-    /// The answer to the peer's question about marks, if one is open.
-    pub fn answer(&mut self, host: &Host) -> Result<Option<MarkMessage>> {
-        let Some(span) = self.asked.take() else { return Ok(None) };
-        let answer = mark_search::answer(&host.view()?, &span, &self.salt)?;
-        if let MarkMessage::Listed(marks) = &answer {
-            self.note_listed(host, &marks.0)?;
+    /// The answers to the peer's open questions about marks.
+    pub fn answer(&mut self, host: &Host) -> Result<impl Iterator<Item = MarkMessage> + use<>> {
+        let mut answers = Vec::new();
+        for span in std::mem::take(&mut self.asked) {
+            let answer = mark_search::answer(&host.view()?, &span, &self.salt)?;
+            if let MarkMessage::Listed(marks) = &answer {
+                self.note_listed(host, &marks.0)?;
+            }
+            answers.push(answer);
+            host.yield_turn()?;
         }
-        Ok(Some(answer))
+        Ok(answers.into_iter())
     }
 
-    /// The next step of this side's own search: a question if it `may_ask`, and the word that it is through.
+    /// The next step of this side's own search: questions if it `may_ask`, and the word that it is through.
     pub fn search(&mut self, may_ask: bool) -> impl Iterator<Item = MarkMessage> + use<> {
-        let question = may_ask.then(|| self.mark_search.next(self.left_behind.was_full())).flatten();
+        let next = || may_ask.then(|| self.mark_search.next(self.left_behind.was_full())).flatten();
+        let questions = Vec::from_iter(std::iter::from_fn(next));
         let through = self.mark_search.is_done().then(|| self.left_behind.say_through()).flatten();
-        question.into_iter().chain(through.map(MarkMessage::Through))
+        questions.into_iter().chain(through.map(MarkMessage::Through))
     }
 
     pub fn useful_bytes(&self) -> u64 {
@@ -106,7 +117,7 @@ impl Accounts {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.mark_search.memory_bytes()
+        self.mark_search.memory_bytes() + mark_search::bytes_of(&self.asked)
     }
 
     /// One pass over the marks that both have keeps the meeting alive too, in each direction.

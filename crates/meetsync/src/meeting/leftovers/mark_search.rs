@@ -1,8 +1,10 @@
 //! Fetches the revoked keys that a peer's account leaves unnamed, where only the peer is full.
 //!
 //! The meeting leaves such a subtree out, so the side with room searches its marks alone, in one direction. It asks about
-//! one span at a time. The peer lists its marks there, or divides the span and gives a fingerprint of each part. Parts that
+//! a few spans at a time. The peer lists its marks there, or divides the span and gives a fingerprint of each part. Parts that
 //! are alike are passed over, so a meeting gains from all that earlier ones brought, with whichever peer.
+
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,8 @@ use crate::store::{self, Item, Subtree, SubtreeSet, View};
 pub const NUMBER: u8 = 68;
 /// The most marks that are listed, or wanted, at once.
 const MAX_LISTED: usize = 256;
+/// The most questions that are open at once. All that their lists can call for fits the peer's queue.
+pub const MAX_QUESTIONS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MarkMessage {
@@ -41,7 +45,13 @@ pub struct MarkSearch {
     salt: [u8; 32],
     queue: FairQueue<QueuedSpan>,
     most_queued: usize,
-    asked: Option<Span>,
+    /// The open questions, which are answered in this order.
+    asked: VecDeque<Span>,
+    most_asked: usize,
+    /// How many may be open now. It grows only while the lists bring nothing, so that the subtrees keep their turns.
+    window: usize,
+    /// Some marks are wanted, and no question has followed. Only the answer to one shows that they have all come.
+    has_just_wanted: bool,
     /// A span had no place in the queue.
     pub has_skipped: bool,
 }
@@ -62,12 +72,15 @@ impl Schedulable for QueuedSpan {
 }
 
 impl MarkSearch {
-    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
+    pub fn new(salt: &[u8; 32], most_asked: usize, caps: &Caps) -> Self {
         Self {
             salt: *salt,
             queue: FairQueue::new(salt),
             most_queued: caps.queued_spans,
-            asked: None,
+            asked: VecDeque::new(),
+            most_asked,
+            window: 1,
+            has_just_wanted: false,
             has_skipped: false,
         }
     }
@@ -87,22 +100,24 @@ impl MarkSearch {
     }
 
     pub fn is_done(&self) -> bool {
-        self.asked.is_none() && self.queue.len() == 0
+        self.asked.is_empty() && self.queue.len() == 0
     }
 
     pub fn memory_bytes(&self) -> usize {
         let bounds: usize = self.queue.iter().map(|span| span.start.len() + span.end.len()).sum();
-        self.queue.memory_bytes() + bounds
+        self.queue.memory_bytes() + bounds + bytes_of(&self.asked)
     }
 
-    /// The next question, once the last is answered. Where this side has become `full`, the peer accounts anew instead.
+    /// The next question, if the window has room. Where this side has become `full`, the peer accounts anew instead.
     pub fn next(&mut self, full: &SubtreeSet) -> Option<MarkMessage> {
-        while self.asked.is_none() {
+        while self.asked.len() < self.window {
             let (flow, QueuedSpan { start, end, .. }) = self.queue.pop(|_| true)?;
             let span = start..end;
             if !full.holds(&address::subtree_around(&span)) {
                 self.queue.charge(&flow, 1 << 10);
-                return Some(MarkMessage::Ask(WireSpan::of(self.asked.insert(span))));
+                self.asked.push_back(span.clone());
+                self.has_just_wanted = false;
+                return Some(MarkMessage::Ask(WireSpan::of(&span)));
             }
         }
         None
@@ -110,21 +125,28 @@ impl MarkSearch {
 
     /// Returns those that this side lacks.
     pub fn hear_list(&mut self, view: &View, listed: &[ShortId]) -> Result<Vec<ShortId>> {
-        let Span { start, .. } = self.asked.take().ok_or(Failure::OUT_OF_TURN)?;
+        let Span { start, .. } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
         let mut lacked = Vec::new();
         for mark in few(listed)? {
             lacked.extend(view.items_named(mark)?.is_empty().then_some(*mark));
         }
-        if !lacked.is_empty() && self.is_done() {
-            // The answer about this span, which holds nothing, shows that those have all come.
+        self.window = if lacked.is_empty() { self.most_asked.min(self.window + 1) } else { 1 };
+        self.has_just_wanted |= !lacked.is_empty();
+        self.follow_up(start);
+        Ok(lacked)
+    }
+
+    /// If no other question is left to follow what was wanted, it asks about a span that holds nothing.
+    fn follow_up(&mut self, start: Address) {
+        if self.has_just_wanted && self.is_done() {
             self.push(start.clone()..[&start[..], &[0]].concat());
         }
-        Ok(lacked)
     }
 
     pub fn hear_parts(&mut self, view: &View, parts: &[(Bound, [u8; 16])]) -> Result<()> {
         const UNFIT: Failure = Failure::Protocol("its parts do not divide the span");
-        let Span { mut start, end: last } = self.asked.take().ok_or(Failure::OUT_OF_TURN)?;
+        let Span { start: first, end: last } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
+        let mut start = first.clone();
         if !(2..=MAX_PARTS).contains(&parts.len()) {
             return Err(UNFIT);
         }
@@ -135,8 +157,13 @@ impl MarkSearch {
                 self.push(part);
             }
         }
+        self.follow_up(first);
         if start == last { Ok(()) } else { Err(UNFIT) }
     }
+}
+
+pub fn bytes_of<'s>(spans: impl IntoIterator<Item = &'s Span>) -> usize {
+    spans.into_iter().map(|span| size_of::<Span>() + span.start.len() + span.end.len()).sum()
 }
 
 /// Refuses a list of marks that is too long.

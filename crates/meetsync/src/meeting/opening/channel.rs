@@ -56,7 +56,11 @@ impl Default for Offer {
     fn default() -> Self {
         Self {
             versions: VERSIONS,
-            features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART | Self::FURTHER_ORPHANS,
+            features: Self::FULL_MEETINGS
+                | Self::SUMMED_KEYS
+                | Self::CROWDS_APART
+                | Self::FURTHER_ORPHANS
+                | Self::SEVERAL_QUESTIONS,
         }
     }
 }
@@ -75,6 +79,8 @@ impl Offer {
     /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of. It also
     /// knows the early round of orphans.
     pub const FURTHER_ORPHANS: u32 = 1 << 6;
+    /// The sender takes several questions about marks at once.
+    pub const SEVERAL_QUESTIONS: u32 = 1 << 7;
 
     const FEATURE_BITS: u32 = 12;
 

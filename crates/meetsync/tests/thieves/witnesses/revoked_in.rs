@@ -108,7 +108,7 @@ fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
     for (flight, why) in [
         (vec![MarkMessage::Listed(List::default())], "out of turn"),
         (vec![MarkMessage::Parts(List(vec![(Bound::after(&[], &[1]), [0; 16]); 2]))], "out of turn"),
-        (vec![ask; 2], "out of turn"),
+        (vec![ask; 17], "out of turn"),
         (vec![MarkMessage::Want(List(vec![[0; 8]; 257]))], "too many marks"),
     ] {
         let mut call = call(peer, &device);

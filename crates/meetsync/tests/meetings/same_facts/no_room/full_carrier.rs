@@ -119,24 +119,35 @@ fn a_device_that_fills_up_meanwhile_stays_within_its_allowance_and_awaits_the_re
 
 /// A thief has left the same 12,000 revoked subkeys on both, and 400 more on the one with room, which lacks none.
 /// Returns the outcome of their third meeting of 3 s, and whether it shows that another team's revocation has crossed.
-fn beside_marks_that_stay_unlike() -> (Outcome, bool) {
+fn beside_marks_that_stay_unlike(speed: Speed) -> (Outcome, bool) {
     let net = Network::new();
     let (thief, stolen) = (&net.teams[0][1], &net.teams[5][1]);
     let [common, own] = [12_000, 400].map(|count| revoked(&net, thief, Role::Subkey, count).1.concat());
     let (carrier, west) = (full_carrier(&net, &common), roomy(&net, &[common, own].concat()));
     give(&west, &[net.revoke(&net.teams[5][0], stolen)]);
-    let outcomes = [(); 3].map(|()| meet_for(&net, [&west, &carrier], 3000).reports[0].outcome);
+    let meet = || Meeting::over_radio([&west, &carrier], speed, Duration::from_secs(3), &net.clock, || false);
+    let outcomes = [(); 3].map(|()| meet().reports[0].outcome);
     let reached = west.reached_by_revocation(&stolen.key()).unwrap().unwrap();
     (outcomes[2], reached.iter().any(|(peer, _)| *peer == carrier.key()))
 }
 
 #[test]
 fn a_search_that_is_cut_does_not_hide_whom_a_revocation_has_reached() {
-    assert!(beside_marks_that_stay_unlike().1);
+    assert!(beside_marks_that_stay_unlike(Speed::STANDARD).1);
+}
+
+#[test]
+fn short_meetings_end_partial_beside_marks_that_stay_unlike() {
+    assert_eq!(
+        beside_marks_that_stay_unlike(Speed::STANDARD).0,
+        Outcome::Partial,
+        "they search again in every meeting"
+    );
 }
 
 #[test]
 #[should_panic(expected = "they search again in every meeting")] // Known issue: bug 443.
-fn short_meetings_end_partial_beside_marks_that_stay_unlike() {
-    assert_eq!(beside_marks_that_stay_unlike().0, Outcome::Partial, "they search again in every meeting");
+fn and_so_do_they_on_a_weak_link() {
+    let weak = Speed { byte: 4 * Speed::STANDARD.byte, ..Speed::STANDARD };
+    assert_eq!(beside_marks_that_stay_unlike(weak).0, Outcome::Partial, "they search again in every meeting");
 }
