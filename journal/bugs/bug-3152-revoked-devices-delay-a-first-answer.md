@@ -1,11 +1,13 @@
 # Bug 3152: a distant thief's revoked devices delay a new device's first answer
 
-**Found by** an independent check of the core. **Open.** Release 0.2.0 has it too.
+**Found by** an independent check of the core. **Fixed.** Release 0.2.0 has it too.
 
 A stolen admin of the south enrolled and revoked 20,000 devices. A new phone of the north then needed 20 meetings of 3 s with its sponsor before it answered, instead of one. No answer is wrong.
 
 **Cause.** No witness counts before a key above the device has agreed on all revoked admins and devices.
 
-No fix was tried. To try: as for [the orphans](bug-2453-a-thiefs-orphans-delay-briefings.md), let that key count for whatever it has agreed on, and let only other witnesses wait. The simulator's judge of the contract demands all those revocations before any answer, so that rule would have to be weighed first.
+**Fix.** As for [the orphans](bug-2453-a-thiefs-orphans-delay-briefings.md). A key above the device is a witness once it has agreed on the device's teams, and only for the spans that it has agreed on. A yes needs the marks of its own chain among those, as on any device. Only the briefing waits for all revoked admins and devices, and with it the word of other witnesses.
 
-The marked test is `a_distant_thiefs_revoked_devices_do_not_delay_its_first_answer`.
+**Tests.** `a_distant_thiefs_revoked_devices_do_not_delay_its_first_answer` has lost its mark. `until_those_have_crossed_it_answers_on_no_other_word` is new.
+
+**Cost.** None. Until they have crossed, a restart or a period's end still needs a key above it, and it denies no trusted key.

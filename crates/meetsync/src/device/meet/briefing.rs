@@ -1,9 +1,9 @@
 //! Lets a new device answer for admins, devices and its own teams before it has caught up.
 //!
 //! It has forgotten nothing, but has no past to hold against a witness either: a revoked tablet could tell it anything.
-//! So at first only a key above it is a witness, in a meeting that agrees on all revoked admins and devices and on its teams.
-//! If that key's orphans cross too, this is its **briefing**. It then knows as much of those as a device that has been away
-//! since, and other witnesses count.
+//! So at first only a key above it is a witness, in a meeting that agrees on its teams. If it also agrees on all revoked
+//! admins and devices, and that key's orphans cross, this is its **briefing**. A thief decides how long that takes. It then
+//! knows as much of those as a device that has been away since, and other witnesses count.
 
 use crate::device::{Device, Error};
 use crate::fact::FactId;
@@ -44,7 +44,7 @@ impl Device {
     /// the device has been briefed on.
     pub(super) fn limit_to_briefed(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
-        let basis = trust.basis_of_own_teams(&self.key())?.into_iter().chain([Tier::RevokedMembers.span()]);
+        let basis = trust.basis_of_own_teams(&self.key())?.into_iter();
         // The revoked subkeys can be thousands, and the other answers do not wait for them.
         let (of_subkeys, of_members): (Spans, Spans) =
             basis.partition(|span| Tier::of(&span.start) == Tier::RevokedSubkeys);
@@ -57,6 +57,9 @@ impl Device {
         let before = self.briefing(trust)?;
         // A revoked device whose sponsor has fallen has no mark. A briefing that has lapsed has brought those already.
         let has_orphans = agreement.has_orphans || self.store().briefing().is_some();
+        let mut briefed = of_members.clone();
+        briefed.insert(Tier::RevokedMembers.span());
+        let is_briefed = before.is_some() || (has_orphans && briefs_on(&briefed));
         let mut briefing = match before.clone() {
             Some(briefing) => briefing,
             None if briefs_on(&of_members) => {
@@ -68,12 +71,11 @@ impl Device {
             }
         };
         briefing.has_subkeys |= briefs_on(&of_subkeys);
-        let mut briefed = of_members;
         briefed.insert(Tier::Members.span());
         for marks in of_subkeys.iter().filter(|_| briefing.has_subkeys) {
             briefed.extend([marks.clone(), address::shifted(marks, 1)]);
         }
-        if has_orphans && before.as_ref() != Some(&briefing) {
+        if is_briefed && before.as_ref() != Some(&briefing) {
             self.store().set_briefing(trust.view(), briefing)?;
         }
         briefed.gaps(&address::everything()).for_each(|gap| agreement.spans.remove(gap));

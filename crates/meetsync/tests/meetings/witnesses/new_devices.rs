@@ -275,7 +275,6 @@ fn control_it_is_briefed_at_once_without_that_thief() {
 }
 
 #[test]
-#[should_panic(expected = "is_briefed_within")] // Known issue: bug 3152.
 fn a_distant_thiefs_revoked_devices_do_not_delay_its_first_answer() {
     let net = Network::new();
     let (team, thief) = (&net.teams[OWN], &net.teams[1][0]);
@@ -283,4 +282,27 @@ fn a_distant_thiefs_revoked_devices_do_not_delay_its_first_answer() {
     let puppets = (0..6000).map(|_| net.enroll(thief, Role::Device));
     give(&sponsor, &Vec::from_iter(puppets.flat_map(|it| [it.enrollment(), net.revoke(thief, &it)])));
     assert!(is_briefed_within(2, &net, [&join(&net, &team[2]).0, &sponsor]));
+}
+
+#[test]
+fn until_those_have_crossed_it_answers_on_no_other_word() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, other) = (&net.teams[OWN], &net.teams[1][0]);
+        let stolen = Vec::from_iter((0..6000).map(|_| net.enroll(other, Role::Device)));
+        let enrollments = Vec::from_iter(stolen.iter().map(Member::enrollment));
+        let history = [history(&net), enrollments.clone()].concat();
+        let [sponsor, mate] = [0, 1].map(|place| net.device(&team[place], &history));
+        give(&sponsor, &Vec::from_iter(stolen.iter().map(|it| net.revoke(other, it))));
+        let (new, _) = join(&net, &team[2]);
+        give(&new, &[other.chain.clone(), enrollments].concat());
+        for peer in [&sponsor, &mate] {
+            let [dialer, listener] = order([&new, peer]);
+            net.meet(dialer, listener, 4.0);
+        }
+        assert!(stolen.iter().any(|it| !is_revoked(&new, it)));
+        let answer = new.verdict(&team[3].key(), Some(&team[0].scope)).unwrap();
+        assert_eq!((answer.value, answer.witness), (true, Some(team[0].key())));
+        assert!(!stolen.iter().any(|it| new.is_trusted(&it.key()).unwrap_or(false)));
+    });
 }
