@@ -1,6 +1,6 @@
 # Bug 1581: a thief elsewhere has an honest team listed in a bulletin
 
-**Found by:** an independent check, on real daemons. It came with the fix of [bug 1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md), and is open.
+**Found by:** an independent check, on real daemons. It came with the fix of [bug 1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md). **Fixed.**
 
 After a boot, the north's coordinator met a tablet of one of its teams. That tablet and its admin were then suspects. Its second witness was a device of the south, which lacked their enrollments and called the north full.
 That meeting ran to its end with no word on them, so the bulletin listed both, and the whole team had no date. A complete meeting with the root did not help, since the next bulletin is due only after `bulletin_every`.
@@ -31,3 +31,14 @@ On real daemons of `215e0d4c`, the coordinator was asked with `--news-within` ab
 | the same, one `bulletin_every` and one meeting later | 0 |
 | the thief, and the root signs bulletins too, as it does by default | 0 |
 | the thief, and the coordinator has `never_restored` | 0 |
+
+## Fix
+
+The third option was built. The signer remembers the suspects that a regular bulletin listed. Once none is left to list, it signs one more, dated at least a second after the last. An early bulletin leaves nothing to remember, so no thief gets more than one in a period.
+
+**Cost.** That bulletin, whose date can be 2 s later than its meeting began. After a restart, or beside a suspect in its own region that never gets a second word, the team still waits for the regular one.
+
+| test | what differs |
+| --- | --- |
+| `test_a_thief_elsewhere_calls_the_region_full` | Its mark is off. The daemon signs in the background, so its last line now waits, as the one for the first bulletin does. Without that it passed once in ten runs, and with it ten times |
+| the simulator's judge of bulletins | It allows one early bulletin after a regular one, if it is later and no longer lists a trusted key that the last did |

@@ -63,7 +63,16 @@ impl Observer {
         );
         let every = settings.bulletin_every.map_or(Date::MAX, |every| every.as_secs() as Date);
         let last = Read::newest(model, &read.chain, now, Some(fact));
-        let is_due = last.is_none_or(|last| fact.date().saturating_sub(last.fact.date()) >= every);
+        let is_amended = |last: &Read| {
+            let all =
+                model.live().filter_map(|fact| Read::of(model, fact)).filter(|it| it.chain == read.chain);
+            let mut ages = all.map(|it| last.fact.date().saturating_sub(it.fact.date()));
+            fact.date() > last.fact.date()
+                && !ages.any(|age| (1..every).contains(&age))
+                && model.trusted().into_iter().any(|key| last.lists(&key) && !read.lists(&key))
+        };
+        let is_due = last
+            .is_none_or(|last| fact.date().saturating_sub(last.fact.date()) >= every || is_amended(&last));
         ensure!(Bulletins, is_due, "it signs {fact:?} too soon after its last");
 
         for chain in model.revoked.iter().flat_map(|key| model.member_chains(*key)) {

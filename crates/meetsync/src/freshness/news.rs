@@ -65,18 +65,8 @@ impl AnswerContext<'_> {
         }
         // The revocations that found no room have no marks.
         let mut unsure = self.ledger.unvouched_subtrees(view)?.to_vec();
-        // A listed suspect has no date for a whole period, so it waits for another witness. But not for a complete meeting,
-        // which one full subtree anywhere prevents.
-        for suspect in &self.suspects {
-            for grant in self.trust.live_grants(suspect)?.iter().filter(|grant| signer.holds(&grant.chain)) {
-                if !self.has_finished_with_other_than(suspect)? {
-                    return Ok(None);
-                }
-                if !self.has_other_word(grant, suspect, true)? {
-                    unsure.push(grant.subtree());
-                }
-            }
-        }
+        let Some(suspects) = self.suspects_to_list(signer)? else { return Ok(None) };
+        unsure.extend(suspects);
         while let Some(awaited) =
             self.ledger.awaited(view, |fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
         {
@@ -100,5 +90,22 @@ impl AnswerContext<'_> {
             unsure.iter().filter(|subtree| signer.holds(subtree)).filter_map(|subtree| subtree.last()),
         );
         Ok(Some(keys))
+    }
+
+    /// The chains of the suspects below `signer` that have no second word. `None` while it waits for another witness, since a
+    /// listed suspect has no date. It does not wait for a complete meeting, which one full subtree anywhere prevents.
+    pub fn suspects_to_list(&self, signer: &Subtree) -> Result<Option<Vec<Subtree>>, NoAnswer> {
+        let mut unsure = Vec::new();
+        for suspect in &self.suspects {
+            for grant in self.trust.live_grants(suspect)?.iter().filter(|grant| signer.holds(&grant.chain)) {
+                if !self.has_finished_with_other_than(suspect)? {
+                    return Ok(None);
+                }
+                if !self.has_other_word(grant, suspect, true)? {
+                    unsure.push(grant.subtree());
+                }
+            }
+        }
+        Ok(Some(unsure))
     }
 }

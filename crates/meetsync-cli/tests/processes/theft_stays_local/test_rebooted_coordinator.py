@@ -3,7 +3,6 @@
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 
 # A disk that is mounted anew counts as a boot.
@@ -37,9 +36,8 @@ class RebootedCoordinator(ProcessTest):
         cora.run("meet", southerner.serve().address)
         self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in cora.ok("check", cora.key)))
         cora.meet(root)
-        self.assertIn("unrevoked_as_of", cora.ok("check", ben.key), "an honest team is listed")
+        self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in cora.ok("check", ben.key)), "an honest team is listed")
 
-    @known_issue(1581, "an honest team is listed")
     def test_a_thief_elsewhere_calls_the_region_full(self):
         self.assert_the_first_witnesss_team_gets_a_date("region_allowance_bytes = 1\n")
 

@@ -1,12 +1,15 @@
 //! Signs the bulletins of a root or a coordinator.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::device::{Device, Error};
-use crate::fact::{Author, Bulletin, Date, Fact};
+use crate::fact::{Author, Bulletin, Date, Fact, Key};
+use crate::freshness::AnswerContext;
+use crate::store::Subtree;
 use crate::trust::{Grant, Trust};
 
 /// A key store may ask a person each time, so a failure is not tried again at every change.
@@ -14,7 +17,10 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(600);
 
 /// Held while signing, so that two calls make one bulletin. It has the uptime before which none is tried.
 #[derive(Default)]
-pub(in crate::device) struct Turn(Mutex<Duration>);
+pub(in crate::device) struct Turn(Mutex<(Duration, ListedSuspects)>);
+
+/// Those in the last bulletin under each chain, unless that one came early. So a period has one early bulletin at most.
+type ListedSuspects = HashMap<Subtree, Vec<Key>>;
 
 impl Device {
     /// Signs and stores a **bulletin**, if one is due: a dated list of the revoked admins and devices below this key.
@@ -22,17 +28,18 @@ impl Device {
     /// [`Device::on_change`].
     ///
     /// Only a root signs, or an admin that a root has enrolled, once for each such root. One is due after a meeting that
-    /// counted, if that began [`bulletin_every`](crate::Settings::bulletin_every) after the date of the last.
+    /// counted, if that began [`bulletin_every`](crate::Settings::bulletin_every) after the date of the last. One more is due
+    /// once another witness has vouched for all those that the last had to list.
     pub fn sign_bulletins(&self) -> Result<Vec<Fact>, Error> {
         let Some(every) = self.0.settings.bulletin_every else { return Ok(Vec::new()) };
         if self.grants_for_bulletins(&self.trust()?)?.is_empty() {
             return Ok(Vec::new());
         }
-        let mut rests_until = self.0.bulletin_turn.0.lock();
+        let (rests_until, listed) = &mut *self.0.bulletin_turn.0.lock();
         if self.clock().uptime() < *rests_until {
             return Ok(Vec::new());
         }
-        match self.sign_due_bulletins(every) {
+        match self.sign_due_bulletins(every, listed) {
             Err(Error::Stale(_)) => Ok(Vec::new()),
             Err(error) => {
                 *rests_until = self.clock().uptime() + every.min(REST_AFTER_FAILURE);
@@ -42,19 +49,29 @@ impl Device {
         }
     }
 
-    fn sign_due_bulletins(&self, every: Duration) -> Result<Vec<Fact>, Error> {
+    fn sign_due_bulletins(&self, every: Duration, listed: &mut ListedSuspects) -> Result<Vec<Fact>, Error> {
         // In this order, so that the verdicts have all that those meetings brought.
         let (agreements, is_witness) = (self.0.agreements.lock().clone(), self.store().is_confirmed());
         let context = self.answer_context()?;
         let date = context.date_of_news(|meeting| agreements.is_concluded(meeting))?;
         let Some(date) = date.filter(|_| is_witness) else { return Ok(Vec::new()) };
         let is_due_after = |last: Date| date > last && Duration::from_secs((date - last).into()) >= every;
-        let mut signed = Vec::new();
+        let (mut signed, mut now_listed) = (Vec::new(), ListedSuspects::new());
         for grant in self.grants_for_bulletins(&context.trust)? {
-            let last = context.trust.newest_bulletin(&grant.subtree(), context.date)?;
-            if last.is_none_or(|last| is_due_after(last.clearance.date))
-                && let Some(keys) = context.keys_to_list(&grant.subtree())?
-            {
+            let chain = grant.subtree();
+            let last = context.trust.newest_bulletin(&chain, context.date)?.map(|last| last.clearance.date);
+            let recent = last.filter(|last| !is_due_after(*last));
+            let date = match recent {
+                None => date,
+                // Dates are rounded, and between equal ones the id would decide.
+                Some(last) if last <= date.saturating_add(1) && are_cleared(&context, &chain, listed)? => {
+                    date.max(last.saturating_add(1))
+                }
+                Some(_) => continue,
+            };
+            if let Some(keys) = context.keys_to_list(&chain)? {
+                let suspects = context.suspects.iter().filter(|key| recent.is_none() && keys.contains(key));
+                now_listed.insert(chain, suspects.copied().collect());
                 let author =
                     Author { signer: &*self.0.identity.signer, network: self.network(), via: grant.id };
                 signed.push(author.sign(date, Bulletin::new(self.seed()?, keys).body())?);
@@ -63,6 +80,7 @@ impl Device {
         if !signed.is_empty() {
             self.keep_all(&signed)?;
         }
+        listed.extend(now_listed);
         Ok(signed)
     }
 
@@ -74,4 +92,15 @@ impl Device {
             .unique_by(Grant::subtree)
             .collect())
     }
+}
+
+/// Whether no suspect is left to list under `chain`, and one that is `listed` would now get a date.
+fn are_cleared(context: &AnswerContext, chain: &Subtree, listed: &ListedSuspects) -> Result<bool, Error> {
+    for key in listed.get(chain).into_iter().flatten() {
+        if context.trust.looks_trusted(key)? {
+            return Ok(context.suspects_to_list(chain)?.is_some_and(|left| left.is_empty())
+                && context.keys_to_list(chain)?.is_some_and(|keys| !keys.contains(key)));
+        }
+    }
+    Ok(false)
 }
