@@ -61,3 +61,5 @@ Two cures were weighed and not built:
 | `nor_does_it_keep_the_last_of_them_back_on_the_poor_link` | Its mark is off. It also demands that the three huge rosters have crossed |
 | `a_second_attempt_does_not_wait_for_all_first_ones`, `but_a_huge_one_does_not_go_ahead_of_its_signers_short_facts` | Their first attempts no longer fail. So each runs as before, and again with 6 and 780 declined members, where they do. Each still fails once its rule of order is taken out |
 | `not_even_if_most_of_its_members_are_declined` | New, and expected to fail |
+
+Measured again, that test has 188 of the 300 short rosters after 130 meetings, and they are still coming. So those are slow, and only the huge ones never cross.
