@@ -32,7 +32,12 @@ impl Record {
                 self.check_team(team, &self.witnesses_of(answer, time)?).map(|()| answer.age_seconds)
             }
         }?;
-        let may_answer = self.has_caught_up() || self.may_answer_early(question);
+        let witness = match reply {
+            Reply::Verdict(_, answer) => answer.witness,
+            Reply::Roster(_, answer) => answer.witness,
+            Reply::Refusal(_) => None,
+        };
+        let may_answer = self.has_caught_up() || self.may_answer_early(question, witness);
         promise!(self, NoStaleTrust, may_answer, "answers {question:?}, and has not caught up on its past");
         self.answered(question, time.saturating_sub(Duration::from_secs(age + 1)));
         Ok(())
@@ -151,8 +156,8 @@ impl Record {
     }
 
     /// A new device may answer about admins, devices and its own team, once a key above it has told it of all the revoked
-    /// admins and devices (limit H).
-    fn may_answer_early(&self, question: &Question) -> bool {
+    /// admins and devices (limit H). Before that, only on such a key's own word, or on a revocation alone.
+    fn may_answer_early(&self, question: &Question, witness: Option<Key>) -> bool {
         let (held, own) = (&self.held, self.key());
         let is_own_team = |team: &Scope| held.live_grants(own).any(|grant| grant.scope == *team);
         let is_covered = |key: Key| {
@@ -169,7 +174,9 @@ impl Record {
             };
             met.may_count.get()
                 && held.grants_of(own).any(|grant| grant.above.contains(&met.peer))
-                && (!marks.any(is_lacked) || self.excuse(Limit::B, !met.is_honest, &"a briefing"))
+                && (witness.is_none_or(|witness| witness == met.peer)
+                    || !marks.any(is_lacked)
+                    || self.excuse(Limit::B, !met.is_honest, &"a briefing"))
         };
         self.is_new
             && question.key().is_none_or(is_covered)
