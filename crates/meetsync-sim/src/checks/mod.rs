@@ -11,6 +11,7 @@ mod observer;
 mod second_copy;
 mod travel;
 mod verdicts;
+mod warnings;
 mod work;
 
 pub use crate::question::Question;
@@ -18,6 +19,7 @@ pub use catching_up::CatchUp;
 pub use crowding::{crowds, with_crowds};
 pub use news::{Contact, Item, Items, Says};
 pub use observer::Observer;
+pub use warnings::Warnings;
 pub use work::WorkBudget;
 
 use crate::contract::{Breach, Promise};

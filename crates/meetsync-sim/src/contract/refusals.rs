@@ -48,6 +48,10 @@ impl Record {
         self.recorder.count(what);
         self.has_doubted_its_past |= matches!(error, Error::Stale(Staleness::NotCaughtUp));
         self.last_refusal = Some((limit, format!("{question:?}: {error:?}")));
+        if matches!(error, Error::Stale(why) if self.warnings.explain(&self.held, question, why)) {
+            self.given.remove(question);
+            return Ok(());
+        }
         promise!(
             self,
             RefusalsAreHonest,

@@ -91,6 +91,9 @@ impl Link {
             let [own, peers] = [index, 1 - index].map(|end| nodes[self.ends[end].node].can_show_whole_copy());
             self.contact(index).remembers.set(own && (peers || is_from_liar));
         }
+        let (peer, node) = (self.contact(index).peer, &mut nodes[self.ends[index].node]);
+        node.observer.warnings.hear(peer, message);
+        node.record.warnings.hear(peer, message);
         let held = [1 - index, index].map(|end| nodes[self.ends[end].node].observer.model.clone());
         let end = &mut self.ends[index];
         if let Message::LeftOut(Omission::Changed, subtrees) = message {

@@ -229,6 +229,7 @@ mod tests {
             skipped: Vec::new(),
             only_unvouched: Vec::new(),
             full_at_witness: Vec::new(),
+            lacked_by_witness: Vec::new(),
             has_orphans: false,
         }
     }

@@ -236,7 +236,9 @@ impl AnswerContext<'_> {
 
     /// A witness may have declined a roster in a subtree of which this device holds too little to find it full.
     fn support_by_witnesses_with_room(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
-        let support = self.support_for_versions(team, lowest, &|it| it.speaks_for(team))?;
+        let behind = self.meetings_with_witnesses_behind(team, lowest)?;
+        let has_say = |it: &Agreement| it.speaks_for(team) && !behind.contains(&it.meeting);
+        let support = self.support_for_versions(team, lowest, &has_say)?;
         let have_all_room = || self.agreements.iter().all(|it| it.full_at_witness.is_empty());
         if support.is_err() || !self.holds_only_part() || have_all_room() {
             return Ok(support);
@@ -251,9 +253,23 @@ impl AnswerContext<'_> {
         } else {
             Staleness::NoRoom { subtree: Some(full) }
         };
-        Ok(self
-            .support_for_versions(team, lowest, &|it| it.speaks_for(team) && full_at(it).is_none())?
-            .or(Err(why)))
+        Ok(self.support_for_versions(team, lowest, &|it| has_say(it) && full_at(it).is_none())?.or(Err(why)))
+    }
+
+    /// Those in which the witness has said that it lacks a live roster of `team`, above all that are held here.
+    fn meetings_with_witnesses_behind(&self, team: &Scope, lowest: u64) -> crate::store::Result<Vec<u64>> {
+        let mut meetings = Vec::new();
+        for agreement in self.agreements.iter() {
+            for (signer, _, version) in
+                agreement.lacked_by_witness.iter().filter(|it| it.1 == *team && it.2 > lowest)
+            {
+                if self.trust.highest_version(team)? < Some(*version) && self.trust.is_live(signer)? {
+                    meetings.push(agreement.meeting);
+                    break;
+                }
+            }
+        }
+        Ok(meetings)
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {

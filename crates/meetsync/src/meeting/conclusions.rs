@@ -80,6 +80,7 @@ impl Conclusions {
                 } else {
                     exchange.full_at_peer()
                 },
+                lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(host),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },

@@ -27,7 +27,7 @@ use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
-use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, Message, NO_ROOM};
+use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::news;
 use crate::meeting::{Failure, Fault, Result, Side};
 
@@ -476,6 +476,7 @@ impl Channel {
                         crowds::NUMBER,
                         news::NUMBER,
                         NO_ROOM,
+                        LACKS,
                     ]
                     .contains(number)
             };

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use crate::ingest::{MAX_NAMED_KEYS, Overflow, SAMPLE_FACTS};
+use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::message::Message;
 use crate::meeting::{Host, Result};
@@ -109,10 +110,14 @@ impl FullSubtrees {
     }
 }
 
-/// Tells a peer what it cannot measure if it holds only a part of the network. `None` if there is room everywhere.
-pub fn without_room(host: &Host) -> Result<Option<Message>> {
+/// Tells a peer for which rosters this side is no witness: those that it has no room for, or awaits.
+pub fn lacking(host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
+    let rosters = host.ledger.lacked_rosters(&host.view()?, MAX_NAMED_SUBTREES);
+    let lacks = (!rosters.is_empty()).then_some(Message::Lacks(List(rosters)));
     let all = in_fair_order(host.ledger.without_room(&host.view()?)?.to_vec(), 1, |subtree| (subtree, 1));
-    Ok((!all.is_empty()).then(|| Message::NoRoom(all.into_iter().take(MAX_NAMED_SUBTREES).collect())))
+    let no_room =
+        (!all.is_empty()).then(|| Message::NoRoom(all.into_iter().take(MAX_NAMED_SUBTREES).collect()));
+    Ok(no_room.into_iter().chain(lacks))
 }
 
 /// How many revoked keys are sent into the subtree around `chain`: enough to fill the peer's list of those. But two devices

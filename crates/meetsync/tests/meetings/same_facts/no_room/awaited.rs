@@ -153,3 +153,28 @@ fn setting_the_date_does_not_bring_back_the_roster_before_a_declined_one() {
     let versions = [0, 1_800_000_000].map(|date| scene.version_after_meeting(&device, date, &admin.scope));
     assert_eq!(versions, [None; 2]);
 }
+
+#[test]
+fn a_device_is_no_witness_for_a_team_whose_later_roster_it_awaits() {
+    for (is_dialer, is_still_full) in itertools::iproduct!([true, false], [true, false]) {
+        let net = Network::new();
+        let (team, other) = (&net.teams[0], &net.teams[3][0].scope);
+        let [first, removal] =
+            [(1, 6), (2, 5)].map(|(version, listed)| [net.roster(&team[0], version, &team[..listed])]);
+        let [depot, gate, earlier] = [16, 17, 18].map(|at| Node::new(&net, at, &first));
+        earlier.hear(&first);
+        depot.fill_disk();
+        depot.hear(&removal);
+        if !is_still_full {
+            depot.disk.leave_free(1 << 30);
+        }
+        for node in [&gate, &earlier] {
+            _ = if is_dialer { depot.meet(node) } else { node.meet(&depot) };
+        }
+        assert_eq!((gate.allows(&team[5].key(), &team[0].scope), gate.version(other)), (None, Some(0)));
+        // It could be a liar, so it spoils only its own word.
+        assert_eq!(earlier.version(&team[0].scope), Some(1));
+        give(&gate, &removal);
+        assert_eq!(gate.version(&team[0].scope), Some(2));
+    }
+}
