@@ -16,6 +16,7 @@ use itertools::Itertools;
 use super::Orphan;
 use super::list::Known;
 use super::pages::{self, MAX_ORPHAN_PAGES, NAMES_IN_PAGE, Page};
+use super::revoked_subkeys::{DRAWN_ANEW, NO_SIGNER};
 use super::table::OrphanTable;
 use crate::fact::{Date, Key};
 use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
@@ -37,11 +38,20 @@ pub(crate) struct OrphanOffer {
     /// The keys of all orphans, and whether each is named above.
     pub keys: BTreeSet<[u8; 8]>,
     pub is_whole: bool,
+    unnamed: Vec<[u8; 8]>,
     /// Of all orphans in the groups of which not all are chosen. A peer hears of every other one.
     pub digest: [u8; 32],
 }
 
 impl OrphanOffer {
+    /// Some of those that have no place, drawn anew in each meeting so that none stays behind for good. With no signer,
+    /// they are taken only by a peer that has an enrollment of the key.
+    pub fn drawn(&self, salt: &[u8; 32]) -> impl Iterator<Item = Offered> {
+        let start = u64::from_le_bytes(salt.as_chunks().0[2]) % self.unnamed.len().max(1) as u64;
+        let (before, after) = self.unnamed.split_at(start as usize);
+        after.iter().chain(before).take(DRAWN_ANEW).map(|key| Offered { key: *key, signer: NO_SIGNER })
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = &Page> {
         self.chosen.iter().chain(self.further.iter().flatten())
     }
@@ -133,9 +143,10 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
         }
     }
     let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);
-    let named = names.map(|name| name.key).unique().count();
+    let named = BTreeSet::from_iter(names.map(|name| name.key));
     offer.keys = groups.values().flatten().map(|placed| placed.name().key).collect();
-    offer.is_whole = named == offer.keys.len();
+    offer.unnamed = offer.keys.difference(&named).copied().collect();
+    offer.is_whole = offer.unnamed.is_empty();
     let chosen = fair.iter().map(|(group, ..)| *group).counts();
     let in_part = groups.iter().filter(|(group, all)| chosen.get(group) != Some(&all.len()));
     offer.digest = super::digest_of(in_part.flat_map(|(_, all)| all).map(|placed| placed.key).sorted());

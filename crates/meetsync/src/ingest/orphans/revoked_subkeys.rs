@@ -21,7 +21,7 @@ use crate::store::{Item, Position, Result, StoreError, View};
 
 pub(super) const NO_SIGNER: [u8; 8] = [0; 8];
 /// So many of those that have no place in the pages are named in one meeting, in 2.5 KB.
-const DRAWN_ANEW: usize = 256;
+pub(super) const DRAWN_ANEW: usize = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct RevokedSubkeys {

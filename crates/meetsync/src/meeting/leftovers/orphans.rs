@@ -464,8 +464,9 @@ impl OrphanSwap {
         let tag = |page| tag(&self.salt, page);
         self.unserved =
             self.offer.pages().chain(&self.subkeys.pages).map(|page| (tag(page), page.clone())).collect();
-        let first = self.offer.first.iter().chain(&self.subkeys.first);
-        let new = first.filter(|name| self.named.insert(name.key)).copied().collect_vec();
+        let drawn = self.offer.drawn(&self.salt).filter(|_| self.may_page_subkeys);
+        let first = self.offer.first.iter().chain(&self.subkeys.first).copied().chain(drawn);
+        let new = first.filter(|name| self.named.insert(name.key)).collect_vec();
         self.useful_bytes += ((new.len() + self.unserved.len()) * size_of::<ShortId>()) as u64;
         let ((signers, keys), groups) = (pack(&new), self.offer.further.iter().zip(0..=u8::MAX));
         let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));

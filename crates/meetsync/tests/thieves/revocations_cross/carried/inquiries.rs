@@ -325,3 +325,21 @@ fn control_listing_the_dead_keys_needs_no_everyday_fact() {
 fn nor_does_keeping_the_list_of_dead_keys() {
     assert!(inquires_beside_a_bad_sector(false), "it asks nothing");
 }
+
+#[test]
+fn further_meetings_bring_one_behind_more_dead_keys_than_are_asked_about() {
+    let team = 3;
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[team][0], &net.teams[3][0]);
+    let (lost, enrollments) = enrolled(&net, admin, Role::Device, 9000);
+    let revocations = lost.iter().map(|key| net.revoke(admin, key)).collect_vec();
+    let fall = [net.revoke(&net.root, &net.coordinators[0])];
+    let puppets = enrolled(&net, thief, Role::Device, 9000).1;
+    let carrier = device(&net, &net.teams[20][4], &[&enrollments, &revocations, &fall[..]].concat());
+    let peer = device(&net, &net.teams[22][4], &[&puppets, &enrollments[4500..4501], &fall].concat());
+    let has_crossed = |_| {
+        complete(&carrier, &peer);
+        is_revoked(&peer, &lost[4500])
+    };
+    assert!((0..200).any(has_crossed));
+}
