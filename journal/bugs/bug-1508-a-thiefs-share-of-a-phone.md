@@ -19,3 +19,8 @@ None was built. The flood stays bounded, and reaches only the phones that keep t
 ## On the real program
 
 Still open. With `team_allowance_bytes = 200000`, a whole device stopped short of a thief's 1 MB of rosters, and a partial one took all. So the setting cannot lower a phone's share either. The marked test, in `test_a_thiefs_share.py`, has that size. The 748 MB were not measured again.
+
+## Two histories
+
+A phone keeps a team, and a peer sends it 500 MB that the team's admin has signed. In one history the network has 15 GB, whole devices have taken it all, and the last of it is a removal. In the other the network is small, and the admin's key is stolen. The phone holds the same admins and devices in both, and a thief can say of the size whatever an honest depot would.
+If it declines in both, the honest team is refused on every phone although no whole device warns of anything: that is [bug 3320](bug-3320-a-partial-device-refuses-in-a-large-network.md). Only a size that a root has signed would tell them apart, which needs a new kind of fact, and was not built.

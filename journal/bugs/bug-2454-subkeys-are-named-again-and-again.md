@@ -9,3 +9,5 @@ A partial phone met phones of five other regions in turn, each with 6,000 revoke
 No fix was tried. The digests of pages that matched nothing could be remembered until a subkey is enrolled. That needs a cap of its own, and a digest that outlives an enrollment would hide a revocation.
 
 The marked test is `the_revoked_subkeys_of_several_regions_are_named_only_once`.
+
+Such a memory would hardly help in use: a region enrolls hundreds of subkeys a day, and each would void it.
