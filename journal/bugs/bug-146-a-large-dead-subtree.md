@@ -57,7 +57,7 @@ As many paid orphans as a device holds dead enrollments can cross in one meeting
 
 ## What is left
 
-- A device with over 8,192 unrevoked dead keys may not ask about one that is neither among the oldest 4,096 nor within its subtree's share. If the peer's pages do not show it either, it stays behind, in further meetings too. `one_behind_more_dead_keys_than_are_asked_about` is expected to fail.
+- A device with over 8,192 unrevoked dead keys may not ask about one that is neither among the oldest 4,096 nor within its subtree's share. If the peer's pages do not show it either, it stays behind until [a meeting draws it](#further-meetings-name-others). `one_behind_more_dead_keys_than_are_asked_about` is expected to fail.
   **Some such bound is forced.** A thief can choose both lists, and neither travels. To learn whether two sets share a member takes bits in proportion to the smaller, also with chance. Without a bound, a revoked thief would add its whole allowance to every meeting.
 - An orphan that is not paid for crosses only within the bounds of [bug 13](bug-13-revocations-left-behind.md#what-is-left). In a large group that may take a further meeting, and beyond about 5,000 the same 4,096 are offered each time.
 
@@ -78,3 +78,9 @@ Real daemons held random parts of up to 14,000 enrollments and revocations below
 With such a subtree on one side, meetings with the earlier release were complete whichever dialed, and swapped the revocations of live keys.
 The bounds on a lying peer were only read: 64 lists each way in each of two rounds, and nothing is taken that was not asked about.
 The judges now count a key in `Found` as offered. They were read, and are as strict as for a key in `Names`: it must still have been asked for on that link. `frozen/wire/orphans.rs` only gained messages, and the two tests that lost their marks are otherwise unchanged.
+
+## Further meetings name others
+
+An offer that is not whole now also names 256 of the orphans that it leaves out, from a place that the salt picks (`OrphanOffer::drawn`). The peer takes those of whose keys it has an enrollment. So none of those stays behind for good. With 9,000 in one group it takes about 20 meetings, and a thief's flood makes that more.
+
+It costs 2.5 KB in such a round, and no refusal. The test is `further_meetings_bring_one_behind_…`. It does nothing for a key that the peer has never heard of, as in bugs 13, 481, 3100 and 3101: those are held to a room.
