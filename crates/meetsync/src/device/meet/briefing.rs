@@ -34,10 +34,17 @@ impl Device {
         else {
             return Ok(None);
         };
-        let was_agreed = |(team, version): &(FactId, u64)| {
-            briefing.teams.iter().any(|(agreed, lowest)| agreed == team && lowest <= version)
-        };
-        Ok(self.teams_to_brief(trust)?.iter().all(was_agreed).then_some(briefing))
+        for team in trust.own_teams(&self.key())? {
+            let was_agreed =
+                |version| briefing.teams.iter().any(|(id, lowest)| *id == team.id && *lowest <= version);
+            // The bound is zero wherever the search is long.
+            if !was_agreed(trust.version_lower_bound(&team.scope)?)
+                && !trust.apparent_roster(&team.scope)?.is_some_and(|roster| was_agreed(roster.version))
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(briefing))
     }
 
     /// For a new device that has not caught up. Takes `agreement` as its briefing if it is one, and cuts it down to what
