@@ -170,3 +170,15 @@ fn assert_subkeys_overtake(honest: usize, junk: usize) {
         assert_eq!(count_held(&phone, &news), news.len(), "some wait behind the backlog");
     });
 }
+
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4102.
+fn revocations_overtake_a_backlog_although_their_carrier_lacks_the_enrollments() {
+    let net = Network::new();
+    let (enrollments, revocations) = lost_devices(&net, 2, 4000);
+    let (gate, driver) = net.pair(&[]);
+    give(&gate, &enrollments);
+    give(&driver, &revocations[2000..2005]);
+    net.meet(&driver, &gate, 2.0);
+    assert_eq!(count_held(&gate, &revocations), 5, "they wait behind the backlog");
+}
