@@ -12,4 +12,4 @@ Cost: one question for each such member.
 
 The older way at first remained if only she had added him, since counting her own additions also disputes one that nobody opposed. The facts are the same, so the fix of [bug 3402](bug-3402-a-late-copy-overrules-a-settled-conflict.md) asks about both. It also asks about a device's new key, if the other list lacks its earlier ones.
 
-Tests: `test_she_edits_past_the_unheard_removal_of_her_own_member`, and `a_late_copy_lets_no_removed_device_in_under_its_new_key`.
+Tests: `test_she_edits_past_the_unheard_removal_of_her_own_member`. `a_late_copy_lets_no_removed_device_in_under_its_new_key` passed before too.

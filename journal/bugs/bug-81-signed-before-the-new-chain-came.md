@@ -37,8 +37,19 @@ A key that the leaver had revoked after the takeover got a yes at first, since t
 A late roster with a higher version outranks one that another admin signed after the fall. The devices that hold a cut-off roster flag that, and one that joins later does not: [bug 31](bug-31-a-removal-made-while-apart.md).
 Only the device's own facts are copied, so no thief's comes back. The replaced test is as strict: it still demands no yes for the subkey before a witness has spoken.
 
-## On the real program
+## Compaction
 
-Still open. After `compact --yes`, `handover recover` has nothing to copy, and the tablet stays cut off. The marked test is in `test_before_recovering.py`. A wipe was not tried.
+**Fixed for a compaction, and open for a wipe.** After `compact --yes`, `handover recover` had nothing to copy.
 
-Keeping just the device's own facts in a compaction is no fix: its recovery would then miss the leaver's cut-off removals, which is bug 118. To refuse `compact` while there is a late copy should work, and was not tried.
+A compaction now keeps the device's own cut-off facts, and the cut-off rosters and edits of the teams in its scope. Without those its recovery would miss the leaver's removals, which is bug 118. It does so while a late copy is due, while the device is cut off and its new chain may yet come, and if one of its chains falls during the run. The next compaction after the recovery drops them.
+
+To refuse `compact` while a late copy is due was the first idea. That misses the other two cases, and would let a thief keep its flood on the disk.
+
+Tests: `test_a_compaction` in `test_before_recovering.py`, `a_compaction_keeps_what_a_late_copy_needs_…` and `nor_does_it_drop_that_…`. A provision lost nothing, and has a test now.
+
+Cost: no refusal. Meanwhile a thief's rosters of those teams stay on that device, within its allowance. A key that was left out with `--except` keeps a late copy due until it is revoked.
+
+What is left:
+
+- **A wipe.** What she signed while away was on that disk alone. The wiped device holds just what it would if she had signed nothing. Facts that peers had got are cut off, and to send those again would also send every revoked thief's flood. `test_a_wipe` is marked. The cure is a rescue.
+- A device that also has an ordinary second sponsor, and compacts after the leaver's revocation but before its new chain has come. It looks like any device whose stolen sponsor has fallen, which must be able to drop that flood. This was not run.

@@ -1,5 +1,6 @@
 """An admin enrolls a tablet while she is away, and then hears of her takeover and of the leaver's revocation at once."""
 
+import shutil
 import unittest
 
 from known_issues import known_issue
@@ -28,9 +29,19 @@ class BeforeRecovering(Region):
     def test_control_a_restart(self):
         self.assert_her_tablet_comes_back(lambda alma: None)
 
-    @known_issue(81, "it fell with the leaver")
     def test_a_compaction(self):
         self.assert_her_tablet_comes_back(lambda alma: alma.run("compact", "--yes"))
+
+    @known_issue(81, "it fell with the leaver")
+    def test_a_wipe(self):
+        self.assert_her_tablet_comes_back(lambda alma: shutil.rmtree(alma.dir / "store"))
+
+    def test_a_provision(self):
+        def provision(alma):
+            self.root.ok("snapshot", self.home / "stick")
+            alma.ok("provision", self.home / "stick")
+
+        self.assert_her_tablet_comes_back(provision)
 
 
 if __name__ == "__main__":

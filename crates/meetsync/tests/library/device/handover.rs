@@ -785,6 +785,48 @@ fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
     }
 }
 
+/// She compacts before her new chain has come, and again before a person has looked at the late copy.
+#[test]
+fn a_compaction_keeps_what_a_late_copy_needs_until_that_is_signed() {
+    let (region, team) = (Region::new(), scope(TEAM));
+    let compact = |phone: &Phone| phone.compact(&mut |_, _| {}).unwrap().dropped_facts;
+    let (successor, admin) = does_not_follow(&region, |admin| {
+        admin.add(&[
+            region.leaver.edit(TEAM, 3, &[], &[key("stolen")]),
+            region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet]),
+            region.leaver.roster("n/other", 1, &[]),
+            region.root.revoke(&region.leaver),
+        ]);
+        assert!(compact(admin) > 0);
+    });
+    compact(&admin);
+    meet(&admin, &successor);
+    copy_late(&admin);
+    for _ in 0..2 {
+        meet(&admin, &successor);
+    }
+    assert_eq!(
+        ["tablet", "stolen"].map(|name| successor.is_allowed(&key(name), &team).unwrap()),
+        [true, false]
+    );
+    assert!(compact(&admin) > 0);
+}
+
+#[test]
+fn nor_does_it_drop_that_if_the_leaver_is_revoked_while_it_runs() {
+    let region = Region::new();
+    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| {
+        // So many that it reports progress before it has found anything to drop.
+        admin
+            .add(&Vec::from_iter((1..3000).map(|version| region.root.roster("w", version, &[&region.root]))));
+        let thief = region.root.enroll("thief", Role::Admin, "s");
+        admin.add(&[thief.enrollment(), thief.roster("s", 1, &[]), region.root.revoke(&thief)]);
+        let mut revocation = Some(region.root.revoke(&region.leaver));
+        admin.compact(&mut |_, _| drop(revocation.take().map(|one| admin.add(&[one])))).unwrap();
+    });
+    assert!(admin.is_trusted(&key("tablet")).unwrap() && successor.is_trusted(&key("tablet")).unwrap());
+}
+
 /// Release 0.1.0 signs no edit. Its own late copy left that member out.
 #[test]
 fn nor_a_removal_that_the_last_release_signed() {

@@ -113,6 +113,10 @@ impl Chains {
         Ok(found.flatten_ok().next().transpose()?)
     }
 
+    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+        self.live.iter().chain(&self.cut_off).flatten()
+    }
+
     /// One grant of each chain.
     pub fn all(&self) -> impl Iterator<Item = &Grant> {
         self.live.iter().chain(&self.cut_off).map(|grants| &grants[0])

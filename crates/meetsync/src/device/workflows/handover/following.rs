@@ -8,7 +8,10 @@ use itertools::Itertools;
 use super::chains::Chains;
 use super::facts_to_copy::{Draft, FactsToCopy};
 use super::late_rosters::{LateTeam, require_decided};
-use super::{Drafted, FACTS_PER_COMMIT, MemberDecision, Takeover, consent, is_sure_of, permits, require_for};
+use super::{
+    Drafted, FACTS_PER_COMMIT, MemberDecision, Takeover, consent, is_sure_of, permits, require_for,
+    team_and_version,
+};
 use crate::device::{Device, Error, Staleness};
 use crate::fact::{Basis, Body, Fact, Key, Role, Scope};
 use crate::freshness::AnswerContext;
@@ -84,6 +87,23 @@ impl Device {
     /// Whether [`Device::plan_late_copy`] has anything to show, as far as this device has heard. It works when stale.
     pub fn has_late_copy(&self) -> Result<bool, Error> {
         Ok(self.draft_late_copy(&self.trust()?)?.is_some())
+    }
+
+    /// Tells a compaction which cut-off facts a late copy may yet need: this device's own, and the rosters and edits of
+    /// its teams. It needs none unless one is due, or the device has no live chain, or loses one meanwhile.
+    pub(in crate::device) fn needed_for_late_copy(&self) -> Result<impl Fn(&Fact) -> bool + Sync, Error> {
+        let trust = self.trust()?;
+        let chains = Chains::of(&trust, &self.key())?;
+        let may_be_due =
+            self.has_late_copy()? || (chains.live.is_empty() && !trust.is_revoked(&self.key())?);
+        Ok(move |fact: &Fact| {
+            let is_hers = |(team, _)| chains.grants().any(|grant| grant.may_sign_roster(&team));
+            let has_fallen = |grants: &Vec<Grant>| {
+                !self.trust().is_ok_and(|now| now.is_live(&grants[0].subtree()).is_ok_and(|is_live| is_live))
+            };
+            (fact.author() == self.key() || team_and_version(fact.body()).is_some_and(is_hers))
+                && (may_be_due || chains.live.iter().any(has_fallen))
+        })
     }
 
     fn chains_to_follow(&self, trust: &Trust, chains: &Chains) -> Result<Vec<Vec<Grant>>, Error> {
