@@ -229,7 +229,7 @@ pub(super) fn load(
     if !unacknowledged.is_empty() {
         // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
         appender
-            .overwrite_tail(&unacknowledged)
+            .overwrite_tail(&unacknowledged)?
             .map_err(|error| damaged(format!("{NOT_REWRITTEN}: {error}")))?;
     }
     for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {

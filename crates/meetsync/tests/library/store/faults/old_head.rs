@@ -1,10 +1,12 @@
 //! Behind an old head, damage to the log looks like a write that was torn before it was acknowledged.
 
-use meetsync::Settings;
+use std::sync::Arc;
+
 use meetsync::platform::MemoryDisk;
-use meetsync_testkit::Network;
+use meetsync::{Device, Platform, Settings};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::{FaultyDisk, Network};
 
 use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
 
@@ -113,6 +115,28 @@ fn control_the_second_folder_shows_no_loss_after_a_snapshot_a_compaction_a_repai
         step(&tablet);
         tablet = tablet.mended().restart();
         assert!(tablet.device.status().unwrap().caught_up, "after step {number}");
+    }
+}
+
+#[test]
+fn no_failed_read_passes_for_a_commit_that_cannot_be_made_durable() {
+    let net = Network::new();
+    let tablet = Tablet::empty(&net, &net.teams[20][4], Settings::default());
+    let before = tablet.store.image();
+    tablet.device.add_facts(&[net.teams[20][3].enrollment()]).unwrap();
+    let mut image = tablet.store.image();
+    image.extend(before.into_iter().filter(|(name, _)| ["head", "acknowledged"].contains(&&**name)));
+    for reads in 0..60 {
+        let disk = FaultyDisk::holding(image.clone());
+        // Three tries for each copy of the head.
+        disk.time_out(reads, 6);
+        let platform = Platform { disk: Arc::new(disk), ..net.platform() };
+        let status =
+            Device::open(platform, tablet.owner.identity(), Settings::default()).and_then(|it| it.status());
+        assert!(
+            !status.is_err_and(|error| error.to_string().contains("made durable")),
+            "after {reads} reads"
+        );
     }
 }
 
