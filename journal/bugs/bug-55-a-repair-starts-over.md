@@ -41,3 +41,10 @@ Three more syncs for each flush of these jobs. A store has more tables after the
 
 Not broken. Real daemons with 40,000 facts were killed eight times during a conversion from the earlier release, or a repair, in each of 39 stories. Between two runs came an older note, a flipped bit in a log or a table, a lost table, card file or manifest, or a run of the earlier release.
 In 38 the audit was sound and the export had every fact. One lost a fact and knew it, after two flipped bits and a lost manifest during a conversion. By reading, the cause is not the note: without a manifest, no bit is corrected in a record of an earlier format. That was so, and is [bug 250](bug-250-old-records-without-a-manifest.md).
+
+## A stretch of damage is crossed in parts
+
+**Partly fixed.** Restoring now notes its progress after each 2 MB of unbroken damage, and indexing after each step that has no intact record. `no_run_has_to_cross_a_whole_stretch_of_damage` is unmarked. The test beside it has records behind such a stretch, and a roster in it.
+It costs three syncs for each such note, and one more scan of the index's rosters for each 2 MB.
+
+**Open:** moving segments that overlap, rewriting a log whose head and manifest are both lost, a compaction, [a merge](bug-56-a-merge-that-does-not-fit.md) and [a large fact](bug-51-one-huge-fact.md) still begin again. No answer waits for a compaction or a merge. To resume a fact would take a new message.

@@ -30,7 +30,7 @@ pub struct Records {
     buffer_start: Position,
     /// What begins before this may lie inside a damaged fact.
     doubtful_until: Position,
-    /// A repair stops at the first end of a record from here on.
+    /// A repair stops at the first end of a record from here on, or here if it is crossing damage.
     pause: Position,
 }
 
@@ -44,6 +44,10 @@ pub struct Place {
 impl Place {
     pub fn at(position: Position) -> Self {
         Self { position, doubtful_until: position }
+    }
+
+    pub fn is_near_damage(&self) -> bool {
+        self.position < self.doubtful_until
     }
 }
 
@@ -81,10 +85,7 @@ impl Records {
     /// adds the same to that whatever its nonce is. So near damage it must be well signed, which in format 14 keeps
     /// it from covering a nonce. [`Self::next_hidden`] finds what it can still cover.
     pub(crate) fn salvage(&mut self) -> Result<Option<Record>> {
-        if self.position >= self.pause {
-            return Ok(None);
-        }
-        while self.skip_gap() {
+        while self.position < self.pause && self.skip_gap() {
             let at = self.position;
             match self.parse_here()? {
                 Some(record) if at >= self.doubtful_until || self.log.is_well_signed(&record) => {
@@ -240,8 +241,9 @@ impl Records {
         let left = extent.end.min(self.end) - self.position;
         let buffer_end = self.buffer_start + self.buffer.len() as u64;
         if buffer_end < self.position + left.min(MAX_RECORD_BYTES as u64) {
-            self.buffer =
-                files::read(&**file, self.position - extent.segment, left.min(READ_AHEAD) as usize)?;
+            // Damage tends to go on, and each read repeats the end of the one before.
+            let most = if self.place().is_near_damage() { 5 * READ_AHEAD } else { READ_AHEAD };
+            self.buffer = files::read(&**file, self.position - extent.segment, left.min(most) as usize)?;
             self.buffer_start = self.position;
         }
         Ok(())

@@ -143,6 +143,10 @@ impl Run<'_> {
             (self.done.next, self.done.search) = (Place::at(segment.start), None);
         }
         while self.done.next.position < segment.end {
+            if self.cross_damage(segment)? {
+                self.flush()?;
+                continue;
+            }
             self.step(segment)?;
             if let Some(start) = copies_start {
                 self.copy_hidden(segment, start)?;
@@ -153,6 +157,18 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Makes the next step if that has no intact record, and so none to index or to search. Returns whether it did.
+    fn cross_damage(&mut self, segment: &Extent) -> Result<bool> {
+        let from = self.done.next;
+        let pause = from.position + self.store.step_bytes();
+        let mut records = self.view.log.records(from.position, segment.end).part(from, pause);
+        if !from.is_near_damage() || pause >= segment.end || records.salvage()?.is_some() {
+            return Ok(false);
+        }
+        (self.done.next, self.done.search) = (records.place(), Some(records.place()));
+        Ok(true)
     }
 
     fn step(&mut self, segment: &Extent) -> Result<()> {

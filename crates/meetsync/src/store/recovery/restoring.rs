@@ -25,6 +25,8 @@ use crate::store::view::View;
 /// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record,
 /// and the slower search of earlier formats is given up.
 const FREE_SEARCHES: usize = 8;
+/// It pauses after so much unbroken damage, which it has to search at every byte.
+const DAMAGE_PER_PAUSE: u64 = 2 << 20;
 
 pub(super) struct Restoring<'a> {
     disk: &'a dyn Disk,
@@ -122,10 +124,18 @@ impl<'a> Restoring<'a> {
                     self.search_from = damage + MAX_RECORD_BYTES as u64;
                 }
             }
-            let mut next = self.next_record(&log, damage..segment.end)?;
+            // It looks beyond that pause, for the cards and the records that lie across it.
+            let paused = damage + DAMAGE_PER_PAUSE;
+            let limit = segment.end.min(paused + 2 * MAX_RECORD_BYTES as u64);
+            let mut next = self.next_record(&log, damage..limit, segment)?;
             // What looked lost may only have been waiting for these cards.
-            if self.restore_cards(damage..next.unwrap_or(segment.end))? {
-                next = self.next_record(&log, damage..segment.end)?;
+            if self.restore_cards(damage..next.unwrap_or(limit))? {
+                next = self.next_record(&log, damage..limit, segment)?;
+            }
+            if next.is_none() && limit < segment.end {
+                self.lost.push(damage..paused);
+                self.search_from = paused + 1;
+                return Ok(ControlFlow::Break(paused));
             }
             while self.failures <= FREE_SEARCHES
                 && let Some(at) = log.last_correctable(damage..next.unwrap_or(segment.end))?
@@ -151,9 +161,10 @@ impl<'a> Restoring<'a> {
         Ok(true)
     }
 
-    /// The first record in `range` that is intact, or else is the first after the gap of an earlier repair.
-    fn next_record(&self, log: &Log, range: Range<Position>) -> Result<Option<Position>> {
-        let intact = log.records(range.start, range.end).salvage()?.map(|record| record.at);
+    /// The first record that begins in `range` and is intact, or else is the first after the gap of an earlier repair.
+    fn next_record(&self, log: &Log, range: Range<Position>, segment: &Extent) -> Result<Option<Position>> {
+        let mut records = log.records(range.start, segment.end).part(Place::at(range.start), range.end);
+        let intact = records.salvage()?.map(|record| record.at);
         let known = self.extents.iter().map(|it| it.start).find(|at| range.start < *at && *at < range.end);
         Ok(intact.into_iter().chain(known).min())
     }

@@ -1,14 +1,14 @@
 //! A phone ends a process after a few seconds in the background. A repair must end all the same.
 
-use meetsync::Settings;
-use meetsync::fact::Fact;
+use meetsync::fact::{Body, Fact};
 use meetsync::platform::Disk;
+use meetsync::{Error, Settings, Staleness};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
-use meetsync_testkit::network::{count_held, maintain};
+use meetsync_testkit::network::{count_held, give, maintain};
 
-use super::support::{LOG, Tablet};
+use super::support::{LOG, Tablet, dock, find};
 
 /// Loses an index file, and says whether 40 runs mend that, if each is killed after so many changes to the disk.
 fn is_mended_by_runs_of(changes: usize) -> bool {
@@ -112,10 +112,32 @@ fn crosses(zeros: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it starts over")] // Known issue: bug 55.
 fn no_run_has_to_cross_a_whole_stretch_of_damage() {
     assert!(crosses(10));
     assert!(crosses(12 << 20), "it starts over");
+}
+
+#[test]
+fn a_long_stretch_of_damage_costs_only_its_own_records_and_its_rosters_are_awaited() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let large = |n: u8| net.sign(&net.root, Body::Unknown { kind: 200, bytes: vec![n; 30_000][..].into() });
+    let lost = [
+        Vec::from_iter((0..75).map(large)),
+        vec![net.roster(&team[0], 2, &[])],
+        Vec::from_iter((75..150).map(large)),
+    ]
+    .concat();
+    let kept = net.filler(20);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &lost, Settings::default());
+    let (start, end) = (find(&tablet.log(), &lost[0].signature().0), tablet.log().len());
+    give(&tablet.device, &kept);
+    tablet.store.corrupt(LOG, |log| log[start..end].fill(0));
+    tablet.flip(end + 20, 1);
+    let tablet = tablet.mended();
+    assert_eq!([&lost, &kept].map(|facts| count_held(&tablet.device, facts)), [0, kept.len()]);
+    dock(&tablet.device, &net.device(&net.root, &[]));
+    assert!(matches!(tablet.device.roster(&team[0].scope), Err(Error::Stale(Staleness::FactAwaited { .. }))));
 }
 
 /// Restoring writes nothing to a sound log, but reads all of it.
