@@ -30,3 +30,8 @@ A read of four bytes for each cursor. Every repair now voids cursors, as the doc
 **Left:** one wrong cursor in 16 million passes. Records of an earlier format have no nonce, so there two histories with the same last record can pass for each other, unless that record ends a commit.
 
 An independent check kept a cursor across [45 pairs of faults](bug-85-an-old-head-hid-a-loss.md#the-independent-check). It was refused or skipped nothing. The replaced tests are as strict.
+
+## Why the rest has no test, and no fix
+
+A cursor is a number below 2^63 in the API and the bindings, and its position takes 39 bits. A longer check would break their callers, and only make the chance smaller.
+A test would need two stores whose checks collide. Nonces are secret and drawn at each start, so that takes about 5,000 stores on average, and 25,000 to be sure.

@@ -53,6 +53,15 @@ fn one_huge_fact_does_not_stall_its_team_on_the_poor_link() {
     assert_the_teams_news_crosses([1, 0], (POOR, 3.0));
 }
 
+#[test]
+#[should_panic(expected = "it starts over")] // Known issue: bug 55.
+fn the_huge_fact_itself_crosses_in_many_short_meetings() {
+    let net = Network::new();
+    let ((carrier, taker), huge) = (net.pair(&[]), [junk(&net.teams[3][5], 0, 33_000)]);
+    give(&carrier, &huge);
+    assert_eq!(progress(&net, [&carrier, &taker], &huge, (POOR, 3.0), 20).last(), Some(&1), "it starts over");
+}
+
 /// While the first goes in pieces, the second must not end the message that passes those.
 #[test]
 fn nor_do_two() {
