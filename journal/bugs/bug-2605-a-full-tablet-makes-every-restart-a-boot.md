@@ -6,6 +6,8 @@ A new or booted device has had a second word on every key. But a stolen tablet o
 
 `note_second_word` (`device/meet/catching_up.rs`) marks the seals only after a complete agreement.
 
-No fix was built. To take an exhaustive agreement instead would let a thief call its own subtree full, and so end the wait with no word on the keys there. Those subtrees would have to stay suspects in the seal, which is a change of its format.
+To take an exhaustive agreement instead would let a thief call its own subtree full, and so end the wait with no word on the keys there. Those subtrees would have to stay suspects in the seal, which is a change of its format.
 
 The marked test is `test_one_does_not_make_a_restart_count_as_a_boot`.
+
+**An attempt** is in the patch beside this file: a meeting counts if it has agreed on all members, marks and orphans, whatever junk it left out. The test still failed. Probably a full subtree is cut out of an agreement in every tier, but that was not traced.

@@ -237,6 +237,22 @@ fn after_declining<'a>(net: &'a Network, rosters: &[Fact]) -> Tablet<'a> {
 }
 
 #[test]
+#[should_panic(expected = "the older one answers")] // Known issue: bug 4051.
+fn one_that_a_full_disk_declines_in_an_import_is_awaited() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = tablet(&net, &rosters[..1]);
+    tablet.store.fill_up();
+    drop(tablet.device.add_facts(&rosters));
+    tablet.store.make_room();
+    net.clock.advance(std::time::Duration::from_secs(1));
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None, "the older one answers");
+    tablet.device.add_facts(&rosters).unwrap();
+    assert_eq!(version(&tablet, 1), Some(2));
+}
+
+#[test]
 fn of_too_many_declined_ones_one_stands_for_all_its_signers_teams() {
     let net = Network::new();
     let of_root =
