@@ -100,10 +100,11 @@ impl Default for Config {
 }
 
 impl Config {
-    /// The settings of those lines that make sense on their own.
+    /// The settings of those lines that make sense on their own. Of a setting that is repeated, the last counts.
     pub fn salvage(text: &str) -> Self {
-        let lines: Vec<_> = text.lines().filter(|line| toml::from_str::<Self>(line).is_ok()).collect();
-        toml::from_str(&lines.join("\n")).unwrap_or_default()
+        let lines = text.lines().filter(|line| toml::from_str::<Self>(line).is_ok());
+        let settings: toml::Table = lines.flat_map(toml::from_str::<toml::Table>).flatten().collect();
+        settings.try_into().unwrap_or_default()
     }
 
     /// A file's `text`, with another value for `keep`.

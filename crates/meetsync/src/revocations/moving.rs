@@ -47,6 +47,14 @@ impl Platform {
         Ok(Self { second_disk: Some(second), is_never_restored: true, ..Self::on(disk) })
     }
 
+    /// The `never_restored` with which the store in `folder` was last opened. It is for a host that cannot read its own
+    /// settings, and so must not move the second copy.
+    pub fn last_never_restored(folder: &Path) -> io::Result<Option<PathBuf>> {
+        let pointer = Pointer::of(folder)?;
+        let mut named = pointer.read_bar()?.into_iter().chain(pointer.read()?);
+        Ok(named.find(|place| place.is_expected).map(|place| place.folder))
+    }
+
     /// Fails if the store in `folder` could not take `never_restored` for its second disk. The store may be open, and
     /// nothing is moved.
     pub fn check_never_restored(folder: &Path, never_restored: &Path) -> io::Result<()> {
@@ -217,7 +225,28 @@ fn take_named(
     {
         return Err(not_there(pointer).into());
     }
-    take_files(&former.folder, &names, true, second, place)
+    let has_taken = take_files(&former.folder, &names, true, second, place)?;
+    // A card that takes no more writes is a reason to move, so it must not stop that.
+    if former.is_expected
+        && let Err(error) = blank_seal(&former.folder)
+    {
+        tracing::warn!(%error, folder = %former.folder.display(), "could not retire the former folder of the second copy; never start this device with it again");
+    }
+    Ok(has_taken)
+}
+
+/// A restore brings back the setting that names `former`, whose seal would then vouch that nothing has been forgotten.
+fn blank_seal(former: &Path) -> io::Result<()> {
+    let blank = || {
+        let seal = fs::File::options().write(true).open(former.join(SEAL))?;
+        let _lock = Folder::lock(former)?;
+        seal.set_len(0).and_then(|()| seal.sync_all())
+    };
+    match blank() {
+        // Another device that has the folder open has put its own seal there.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock) => Ok(()),
+        done => done,
+    }
 }
 
 fn not_there(pointer: &Pointer) -> io::Error {

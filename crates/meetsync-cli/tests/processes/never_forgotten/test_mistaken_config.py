@@ -1,0 +1,60 @@
+"""A depot takes a revocation while its config is amiss. It is then lost, and restored from a backup."""
+
+import shutil
+import unittest
+
+from support import YES, ProcessTest
+
+CONFIG = 'find_peers = false\nnever_restored = "../card"\n'
+
+
+class MistakenConfig(ProcessTest):
+    def restore_after(self, text):
+        root = self.founder().serve()
+        self.thief = root.sponsor("thief", "--role", "admin").serve()
+        self.thief.meet(root)
+        self.depot = self.thief.sponsor("depot")
+        config = self.depot.dir / "config.toml"
+        config.write_text(CONFIG)
+        self.thief.meet(root)
+        self.depot.meet(root)
+        shutil.copytree(self.depot.dir, self.home / "backup")
+        if text is None:
+            config.unlink()
+        else:
+            config.write_text(text)
+        root.ok("revoke", self.thief.key, "--yes")
+        self.depot.ok("import", root.ok("export", "--urgent")["bundle"])
+        root.stop()
+        shutil.rmtree(self.depot.dir)
+        shutil.copytree(self.home / "backup", self.depot.dir)
+
+    def assert_it_remembers(self, text):
+        self.restore_after(text)
+        self.assertEqual(self.depot.standing(self.thief.key), "revoked")
+
+    def test_a_repeated_setting(self):
+        self.assert_it_remembers(CONFIG + "find_peers = false\n")
+
+    def test_a_repeated_setting_costs_no_other(self):
+        root = self.founder()
+        phone, request = root.request("phone", "--keep", "north")
+        with open(phone.dir / "config.toml", "a") as config:
+            config.write("find_peers = false\n" * 2)
+        phone.ok("accept", root.ok("enroll", request, "--scope", "north", "--even-if-stale", "--yes")["welcome"])
+        self.assertEqual(phone.ok("status").get("keep"), ["north"])
+
+    def test_a_misspelt_never_restored(self):
+        self.assert_it_remembers(CONFIG.replace("restored", "restgred"))
+
+    def test_a_lost_file(self):
+        self.assert_it_remembers(None)
+
+    def test_a_folder_that_was_given_up_does_not_let_the_thief_vouch_for_itself(self):
+        self.restore_after("find_peers = false\n")
+        self.depot.serve().meet(self.thief)
+        self.assertNotEqual(self.depot.run("check", self.thief.key).returncode, YES)
+
+
+if __name__ == "__main__":
+    unittest.main()
