@@ -33,8 +33,9 @@ pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> 
     passphrase.filter(|passphrase| !passphrase.is_empty()).ok_or(KeyError::BadNewPassphrase)
 }
 
+/// Whether it can be asked for again. A pipe gives it only once.
 pub(crate) fn has_source() -> bool {
-    std::env::var_os(FILE).map_or_else(|| io::stdin().is_terminal(), |file| Path::new(&file).exists())
+    std::env::var_os(FILE).map_or_else(|| io::stdin().is_terminal(), |file| Path::new(&file).is_file())
 }
 
 pub(crate) fn from_file() -> Option<Result<Passphrase, KeyError>> {

@@ -182,7 +182,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     if context.embedded.get().is_none() && client.status()?.lacks_passphrase {
         return Err(Failure::usage(
             "nothing was done, since the daemon lacks the passphrase and so could not open a new key; stop the daemon, \
-             run this again, and replace the old key in ssh-agent with the new one before you start it",
+             run this again, and if ssh-agent has the old key, replace that with the new one before you start it",
         ));
     }
     made.follow(&*current, plan.used_as, last.as_ref(), &new)?;

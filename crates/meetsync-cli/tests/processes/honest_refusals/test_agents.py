@@ -81,6 +81,19 @@ class Agents(ProcessTest):
             tablet.stop()
             self.assertNotEqual(tablet.ok("join", invitation, "--yes")["key"], old)
 
+    def test_nor_one_whose_passphrase_came_by_a_pipe(self):
+        tablet = self.root.sponsor("tablet")
+        with self.with_passphrase():
+            tablet.ok("key", "--passphrase")
+        with subprocess.Popen(["cat", self.phrase], stdout=subprocess.PIPE) as manager:
+            pipe = manager.stdout.fileno()
+            with mock.patch.dict(os.environ, MEETSYNC_PASSPHRASE_FILE=f"/dev/fd/{pipe}"):
+                tablet.serve(pass_fds=[pipe]).meet(self.root.serve())
+        old = tablet.key
+        with self.with_passphrase():
+            refusal = tablet.run("join", self.root.ok("invite")["invitation"], "--yes")
+        self.assertEqual((refusal.returncode, tablet.key, tablet.daemon.poll()), (ERROR, old, None))
+
     def test_a_welcome_whose_secret_cannot_be_opened_says_what_helps(self):
         alma = self.only_in_agent().serve()
         welcome = self.root.ok("welcome", "alma")["welcome"]
