@@ -34,7 +34,8 @@ pub struct Node {
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
     /// An audit takes every core and much memory, so they take turns.
-    pub audit_turn: Mutex<()>,
+    pub audit_turn: Arc<tokio::sync::Mutex<()>>,
+    pub compaction_turn: Arc<tokio::sync::Mutex<()>>,
     pub audit_progress: Mutex<Option<Progress>>,
     pub compaction_progress: Mutex<Option<Progress>>,
     /// Told whenever a request, a meeting or maintenance ends.
@@ -77,7 +78,8 @@ impl Node {
             lock,
             listen: None,
             maintainers: AtomicUsize::new(0),
-            audit_turn: Mutex::default(),
+            audit_turn: Arc::default(),
+            compaction_turn: Arc::default(),
             audit_progress: Mutex::default(),
             compaction_progress: Mutex::default(),
             worked: Notify::new(),

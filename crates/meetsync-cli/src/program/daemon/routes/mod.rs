@@ -140,8 +140,10 @@ async fn meet(State(node): Shared, Json(request): Json<MeetRequest>) -> Reply {
 /// Verifies every fact and verdict from scratch.
 #[utoipa::path(post, path = "/v1/audit", responses((status = OK, body = Audit)))]
 async fn audit(State(node): Shared) -> Reply {
+    // One that waited on a thread would keep that from other requests, even after its caller has gone.
+    let turn = node.audit_turn.clone().lock_owned().await;
     answer(node, |node| {
-        let _turn = node.audit_turn.lock();
+        let _turn = turn;
         let audit = node
             .device
             .audit(&mut |done, total| *node.audit_progress.lock() = Some(Progress { done, total }));
@@ -154,7 +156,9 @@ async fn audit(State(node): Shared) -> Reply {
 /// Drops the facts that are cut off, and responds when that is done.
 #[utoipa::path(post, path = "/v1/compaction", responses((status = OK, body = Compaction)))]
 async fn compact(State(node): Shared) -> Reply {
+    let turn = node.compaction_turn.clone().lock_owned().await;
     answer(node, |node| {
+        let _turn = turn;
         let progress = &node.compaction_progress;
         let done = node.device.compact(&mut |done, total| *progress.lock() = Some(Progress { done, total }));
         *progress.lock() = None;
