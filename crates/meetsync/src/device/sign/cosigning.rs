@@ -18,10 +18,14 @@ impl Device {
     /// As [`Device::cosign`], once a person has been told that the plan's author has this standing, and has agreed
     /// all the same. That must be possible, since a stolen admin can revoke the guardians below it first.
     pub fn cosign_even_if(&self, plan: &RevocationPlan, shown: Standing) -> Result<Cosignature, Error> {
-        if let Some(standing) = self.untrusted_asker(plan)?.filter(|standing| *standing != shown) {
-            return Err(CallerError::UntrustedAsker(standing).into());
-        }
-        Ok(Cosignature::sign(&*self.0.identity.signer, self.network(), plan.author, plan.key)?)
+        let check = || match self.untrusted_asker(plan)?.filter(|standing| *standing != shown) {
+            Some(standing) => Err(Error::from(CallerError::UntrustedAsker(standing))),
+            None => Ok(()),
+        };
+        check()?;
+        let cosignature = Cosignature::sign(&*self.0.identity.signer, self.network(), plan.author, plan.key)?;
+        // A key store may have waited for a person, while meetings went on.
+        check().map(|()| cosignature)
     }
 
     /// The standing of the plan's author, if a guardian must be told of it: the author is revoked or cut off, or is

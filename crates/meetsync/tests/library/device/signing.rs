@@ -3,8 +3,9 @@
 use meetsync::WhenStale::{self, SignAnyway};
 use meetsync::fact::{Consent, Enrollment, Guardians, Role};
 use meetsync::{CallerError, Error, Standing, Terms};
-use meetsync_testkit::{key, roots, scope};
+use meetsync_testkit::{Network, key, roots, scope};
 
+use super::rosters::SlowKey;
 use crate::support::Phone;
 
 #[test]
@@ -102,6 +103,20 @@ fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
     ));
     sponsor.revoke(&sponsor.plan_revocation(tablet.key()).unwrap(), Vec::new()).unwrap();
     assert!(matches!(raise(&sponsor, 99), Err(Error::Caller(CallerError::NotEntitled))));
+}
+
+#[test]
+fn a_guardian_is_told_of_an_askers_revocation_that_comes_while_its_key_signs() {
+    let net = Network::new();
+    let [admin, asker, guardian, ..] = &net.teams[1][..] else { unreachable!() };
+    let plan = net.device(asker, &[]).plan_revocation(admin.key()).unwrap();
+    let (key, guardian) = SlowKey::device(&net, guardian, &[]);
+    guardian.cosign(&plan).unwrap();
+    key.receives(&guardian, vec![net.revoke(&net.root, asker)]);
+    assert!(matches!(
+        guardian.cosign(&plan),
+        Err(Error::Caller(CallerError::UntrustedAsker(Standing::Revoked)))
+    ));
 }
 
 #[test]
