@@ -39,4 +39,4 @@ The question guards against revocations that anyone can make. One that a trusted
 
 The question has ended, but the room for pending facts is still open to anyone. After 10,000 facts of a key that nobody has enrolled, an honest roster that comes ahead of its chain is refused as `too_many_pending`. The marked test is in `test_a_thiefs_share.py`. That an import ignores allowances is documented, and has no marked test.
 
-**Why that stays.** A fact whose signer's enrollment is not held is the same bytes whether that enrollment will come or not. So a device that holds 10,000 of a stranger's cannot be told from one that holds 10,000 honest ones. It has acknowledged them, so it may drop none, and promise 7 bounds their room. What is left is to refuse, which loses nothing: the reason is true, and the fact is taken with its chain. Meetings are not affected. Nobody else has checked this argument yet.
+**Why that stays.** A fact whose signer's enrollment is not held is the same bytes whether that enrollment will come or not. So a device that holds 10,000 of a stranger's cannot be told from one that holds 10,000 honest ones. It has acknowledged them, so it may drop none, and promise 7 bounds their room. What is left is to refuse, which loses nothing: the reason is true, and the fact is taken with its chain. Meetings are not affected. An independent check agrees, and saw such a fact taken beside a full room, also when its chain came behind it in one call. A share for each signer would not help, since keys cost nothing. But the refusal does not end by itself: `compact` frees no room.

@@ -524,3 +524,22 @@ fn also_if_the_fallen_admin_has_signed_it() {
     let net = Network::new();
     assert_either_order_outlasts_a_second_sponsor(&net, &net.teams[0][0]);
 }
+
+#[test]
+#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
+fn also_if_the_key_has_revoked_itself() {
+    let net = Network::new();
+    assert_either_order_outlasts_a_second_sponsor(&net, &net.teams[0][4]);
+}
+
+#[test]
+#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
+fn also_from_a_single_datagram_whose_sender_knows_of_the_handover() {
+    let net = Network::new();
+    let (tablet, successor) = (&net.teams[0][4], &net.teams[1][0]);
+    let copy = net.enroll_again(successor, tablet, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.depose(0), net.revoke(&net.root, &copy)]);
+    let hearer = net.device(&net.teams[2][3], &[net.depose(0)]);
+    let heard = hearer.hear_datagram(&sender.datagram(&tablet.key(), 1300).unwrap().unwrap()).unwrap();
+    assert_eq!(heard, Heard::Revoked { key: tablet.key() }, "it is dropped");
+}
