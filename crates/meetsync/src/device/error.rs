@@ -164,9 +164,9 @@ pub enum CallerError {
         "the request comes from whoever has the revoked key {0:.8}, and that may be its thief; say `even_if_revoked` only if the device is back in safe hands, and in front of you"
     )]
     RevokedRequester(Key),
-    /// A new key names this guardian, which is revoked or cut off.
+    /// A new key names this guardian, which is revoked, cut off or replaced.
     #[error(
-        "the guardian {0:.8} is revoked or cut off, and guardians cannot be changed later, so nothing was signed; invite with the key that its device has after a rescue, or without it, and have the new device join again"
+        "the guardian {0:.8} is revoked or cut off, or its device has taken another key, and guardians cannot be changed later, so nothing was signed; invite with the key that its device has now, or without it, and have the new device join again"
     )]
     FallenGuardian(Key),
     /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.

@@ -58,7 +58,15 @@ impl OldKeys {
                 "Its EARLIER KEY {key:.16} is still trusted. Have an admin above that key revoke it."
             ));
         }
-        let ReplacedKeys { keys, is_complete } = &self.replaced_keys;
+        let ReplacedKeys { keys, heard_late, is_complete } = &self.replaced_keys;
+        for old in heard_late {
+            lines.push(format!(
+                "{} was revoked here, but its device has a NEW KEY, which is NOT REVOKED: {}. If the device is stolen, \
+                 have that revoked too.",
+                names.label(&old.key),
+                names.full_label(&old.by)
+            ));
+        }
         for old in keys.iter().take(MAX_SHOWN) {
             lines.push(format!(
                 "{} is still trusted, but its device has taken the key {}. {}`meetsync revoke {:.16}` ends it.",

@@ -52,6 +52,33 @@ class EarlierKeys(ProcessTest):
         self.revoke_at_sol(self.move_to(self.sol), self.old)
         self.assert_the_root_ends(self.old)
 
+    def test_whoever_hears_of_the_move_after_revoking_the_old_key_is_told_until_the_new_one_is_revoked(self):
+        new = self.move_to(self.sol)
+        self.assertEqual(self.alma.ok("revoke", self.old, "--yes")["later_keys"]["keys"], [])
+        self.gather()
+        self.assertIn("NEW KEY", self.alma.run("status").stdout)
+        self.assertEqual([move["by"] for move in self.alma.ok("status")["replaced_keys"]["heard_late"]], [new])
+        self.revoke_only(new)
+        self.gather()
+        self.assertNotIn("NEW KEY", self.alma.run("status").stdout)
+
+    def test_whoever_knew_of_the_move_is_not_told_of_it_or_of_the_next(self):
+        second = self.move_to(self.sol)
+        self.assert_the_root_ends(self.old)
+        self.assertNotIn("NEW KEY", self.root.run("status").stdout)
+        self.move_to(self.alma)
+        self.assert_the_root_ends(second)
+        self.assertNotIn("NEW KEY", self.root.run("status").stdout)
+
+    def test_the_old_key_becomes_no_guardian(self):
+        invite = ("invite", "--guardian", self.old, "--guardian", self.sol.key, "--quorum", "2")
+        request = self.device("nia").ok("join", self.root.ok(*invite)["invitation"], "--yes")["request"]
+        self.move_to(self.sol)
+        self.gather()
+        refusal = self.root.run("enroll", request, "--role", "admin", "--even-if-stale", "--yes")
+        self.assertEqual(refusal.returncode, ERROR)
+        self.assertIn("has taken another key", refusal.stderr)
+
     def test_revoking_the_old_key_names_the_new_one_and_leaves_it_to_a_person(self):
         new = self.move_to(self.sol)
         self.gather()

@@ -178,6 +178,9 @@ struct ReplacedKey {
 #[uniffi::remote(Record)]
 struct ReplacedKeys {
     keys: Vec<ReplacedKey>,
+    /// The keys that this device has revoked in the last 30 days, before it heard of the move. Each `by` is still trusted.
+    #[uniffi(default = [])]
+    heard_late: Vec<ReplacedKey>,
     /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     is_complete: bool,
 }

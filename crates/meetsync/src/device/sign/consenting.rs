@@ -55,15 +55,20 @@ impl Standing {
 
 impl Device {
     /// An invitation to join under this key, good for any number of devices. It proposes `guardians`, of which none may
-    /// be revoked or cut off.
+    /// be revoked, cut off or replaced.
     pub fn invite(&self, guardians: Guardians) -> Result<Invitation, Error> {
         self.check_process()?;
-        self.check_guardians(&guardians)?;
+        self.check_guardians(&guardians.keys)?;
         Ok(Invitation::new(self.charter(), &*self.0.identity.signer, guardians)?)
     }
 
-    pub(in crate::device) fn check_guardians(&self, guardians: &Guardians) -> Result<(), Error> {
-        guardians.keys.iter().try_for_each(|key| self.trust()?.standing(key)?.check_may_guard(*key))
+    pub(in crate::device) fn check_guardians(&self, keys: &[Key]) -> Result<(), Error> {
+        keys.iter().try_for_each(|key| self.trust()?.standing(key)?.check_may_guard(*key))?;
+        // A move erases the key too.
+        self.given_up(keys)?
+            .into_iter()
+            .min()
+            .map_or(Ok(()), |key| Err(CallerError::FallenGuardian(key).into()))
     }
 
     /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below

@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::earlier_keys::new_key_in;
 use crate::device::{Device, Error};
-use crate::fact::{Key, KeyUse, Role, Scope};
+use crate::fact::{Fact, Key, KeyUse, Role, Scope};
 use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
 use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
-use crate::trust::{Absence, Findings, Gap, Grant, Holdings};
+use crate::trust::{Absence, Findings, Gap, Grant, Holdings, Trust};
 
+/// For how long after a revocation its signer is told of a move that it had missed. The new key may be in honest hands,
+/// and nothing else would then end that.
+const SECONDS_TOLD: u32 = 30 * 24 * 3600;
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
 /// each device, notice and move.
 const MAX_READ: usize = 131_072;
@@ -37,7 +40,7 @@ pub struct LaterKeys {
     pub is_complete: bool,
 }
 
-/// A key that is still trusted, although its device has taken another.
+/// A key whose device has taken another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
@@ -57,6 +60,10 @@ pub struct ReplacedKey {
 pub struct ReplacedKeys {
     /// In the order of the old keys.
     pub keys: Vec<ReplacedKey>,
+    /// The keys that this device has revoked in the last 30 days, before it heard of the move. Each `by` is still trusted,
+    /// so have that revoked too if the device was stolen.
+    #[serde(default)]
+    pub heard_late: Vec<ReplacedKey>,
     /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     pub is_complete: bool,
 }
@@ -89,19 +96,16 @@ impl Device {
         let held = Holdings::of(self.store());
         let (trust, mut keys, mut verified) = (self.trust()?, Vec::new(), 0);
         let Some(own) = trust.member_grant(&self.key())? else {
-            return Ok(ReplacedKeys { keys, is_complete: true });
+            return Ok(ReplacedKeys { is_complete: true, ..ReplacedKeys::default() });
         };
         let Search { said, mut others, .. } = Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?;
+        let heard_late = self.moves_heard_late(&trust, &said, &mut others)?;
         for (old, words) in said.into_iter().sorted_by_key(|(old, _)| *old) {
             if !trust.looks_trusted(&old)? || self.plan_alone(old).is_none() {
                 continue;
             }
-            for (signer, word) in words {
-                if !trust
-                    .grants(&word.new_key())?
-                    .iter()
-                    .any(|new| new.key == signer || new.chain.last() == Some(&signer))
-                {
+            for (signer, word, _) in words {
+                if !is_first_hand(&trust, &signer, &word)? {
                     continue;
                 }
                 if verified == MAX_VERIFIED {
@@ -117,11 +121,49 @@ impl Device {
                 }
             }
         }
-        Ok(ReplacedKeys { keys, is_complete: others.is_ok() })
+        Ok(ReplacedKeys { keys, heard_late, is_complete: others.is_ok() })
+    }
+
+    /// What [`Self::later_keys`] could not name when this device revoked a key.
+    fn moves_heard_late(
+        &self,
+        trust: &Trust,
+        said: &Said,
+        others: &mut Absence,
+    ) -> Result<Vec<ReplacedKey>, Error> {
+        let since = self.0.platform.clock.date().saturating_sub(SECONDS_TOLD);
+        let is_own_and_recent = |fact: &Fact| fact.author() == self.key() && fact.date() >= since;
+        let (mut moves, mut verified) = (Vec::new(), 0);
+        for (&old, words) in said.iter().sorted_by_key(|(old, _)| *old) {
+            let revoked = trust.view().revoking(&old)?.filter(|revoked| {
+                revoked.fact.revocation().is_some_and(is_own_and_recent)
+                    && words.iter().any(|(signer, _, at)| *at > revoked.at && *signer != self.key())
+            });
+            let Some(revoked) = revoked else { continue };
+            for (signer, word, at) in words.iter().sorted_by_key(|(_, _, at)| *at > revoked.at) {
+                let is_late = *at > revoked.at;
+                if is_late && !(trust.looks_trusted(&word.new_key())? && is_first_hand(trust, signer, word)?)
+                {
+                    continue;
+                }
+                if verified == MAX_VERIFIED {
+                    *others = Err(Gap::TooMuchToRead);
+                    return Ok(moves);
+                }
+                verified += 1;
+                if let Some(step) = word.proved(self.network()).into_iter().find(|step| step.proof.old == old)
+                {
+                    let was_admin = step.used_as == KeyUse::Admin;
+                    moves.extend(is_late.then(|| ReplacedKey { key: old, by: word.new_key(), was_admin }));
+                    break;
+                }
+            }
+        }
+        Ok(moves)
     }
 
     /// Those of `keys` that have signed for a later one, as far as this device has heard.
-    pub(super) fn given_up(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
+    pub(in crate::device) fn given_up(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
         let (held, trust) = (Holdings::of(self.store()), self.trust()?);
         let Some(own) = trust.member_grant(&self.key())?.filter(|_| !keys.is_empty()) else {
             return Ok(HashSet::new());
@@ -129,7 +171,7 @@ impl Device {
         let Search { said, .. } = Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?;
         let is_proved = |key: &&Key| {
             let mut words = said.get(*key).into_iter().flatten().take(MAX_FALSE_EACH);
-            words.any(|(_, word)| word.proved(self.network()).iter().any(|step| step.proof.old == **key))
+            words.any(|(_, word, _)| word.proved(self.network()).iter().any(|step| step.proof.old == **key))
         };
         Ok(keys.iter().filter(is_proved).copied().collect())
     }
@@ -146,7 +188,7 @@ impl Device {
         let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
             searched += 1;
-            for (signer, word) in said.get(&old).into_iter().flatten() {
+            for (signer, word, _) in said.get(&old).into_iter().flatten() {
                 let new = &word.new_key();
                 let false_so_far = false_by.entry(*signer).or_default();
                 if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
@@ -161,6 +203,16 @@ impl Device {
         Ok(Findings { found: found.split_off(given), others })
     }
 }
+
+fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error> {
+    Ok(trust
+        .grants(&word.new_key())?
+        .iter()
+        .any(|new| new.key == *signer || new.chain.last() == Some(signer)))
+}
+
+/// By the old key: who has said so, what, and where in the log. They are not verified.
+type Said = HashMap<Key, Vec<(Key, Rc<Word>, Position)>>;
 
 /// What is left to read of a sponsor's facts, and below that sponsor.
 enum Unread {
@@ -188,8 +240,7 @@ struct Search<'a> {
     reach: Reach<'a>,
     view: &'a View,
     opened: HashSet<Subtree>,
-    /// By the old key: who has said so, and what. They are not verified.
-    said: HashMap<Key, Vec<(Key, Rc<Word>)>>,
+    said: Said,
     others: Absence,
 }
 
@@ -281,7 +332,7 @@ impl<'a> Search<'a> {
                 let fact = self.view.read(at)?.fact;
                 if let Some(word) = Word::read(fact.body()).map(Rc::new) {
                     for step in word.steps() {
-                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone()));
+                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone(), at));
                     }
                 }
                 Ok(true)

@@ -158,14 +158,15 @@ impl Device {
             requests.iter().find(|whole| whole.request.consent == *consent).cloned().unwrap_or_else(bare)
         };
         let reviews = self.review_requests(&Vec::from_iter(keys.iter().map(request_of)))?;
+        let mut guardians = Vec::new();
         for ((consent, terms), review) in keys.iter().zip(reviews) {
             review.check_not_revoked(terms.even_if_revoked)?;
             review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
             if review.standing == Standing::Unknown {
-                self.check_guardians(&consent.guardians)?;
+                guardians.extend(consent.guardians.keys.iter().copied());
             }
         }
-        Ok(())
+        self.check_guardians(&guardians)
     }
 }
 

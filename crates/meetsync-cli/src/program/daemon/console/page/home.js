@@ -31,7 +31,7 @@ export async function home(_, status) {
     ),
     isTrusted && (isTeam ? knowledge(team) : staleNote(status)),
     troubles(status),
-    isTrusted && (await replacedKeys()),
+    ...(isTrusted ? await replacedKeys() : []),
     status.conflicts
       .map(({ team }) => team)
       .filter((team, index, all) => all.indexOf(team) === index && holds(own.scope ?? "", team))

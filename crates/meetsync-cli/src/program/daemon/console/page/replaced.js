@@ -14,7 +14,20 @@ const toRow = ({ key, by, was_admin }) =>
   );
 
 export async function replacedKeys() {
-  const { keys, is_complete } = await get("replaced-keys").catch(() => ({ keys: [], is_complete: false }));
+  const replaced = await get("replaced-keys").catch(() => ({ keys: [], heard_late: [], is_complete: false }));
+  return [newKeys(replaced.heard_late), earlierKeys(replaced)];
+}
+
+function newKeys(moves) {
+  if (!moves.length) return undefined;
+  return card(
+    "Revoked here, but still trusted under a new key",
+    el("p.quiet", "If such a device is stolen, have its new key revoked too."),
+    rows(moves.map(({ key, by }) => row(who(by), ["Was ", who(key)]))),
+  );
+}
+
+function earlierKeys({ keys, is_complete }) {
   if (!keys.length && is_complete) return undefined;
   return card(
     "Earlier keys that are still trusted",
