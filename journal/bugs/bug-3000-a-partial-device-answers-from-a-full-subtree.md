@@ -12,13 +12,13 @@ A team had used its 64 MB. The root declined a roster that removed a member, and
 
 ## Fix
 
-Each witness names the admins' subtrees in which it has no room. A partial or briefed device does not count that meeting for their teams' rosters. A liar thus spoils only its own word. If the device holds enough of the subtree to bear a whole witness out, it refuses whoever else it has met.
+Each witness names the admins' subtrees in which it has no room. A partial or briefed device does not count that meeting for their teams' rosters. A liar thus spoils only its own word. A partial device also refuses by itself once a subtree has passed the floor of its allowance.
 
-The first fix went by the floor of the allowance alone, and bred [bug 3320](bug-3320-a-partial-device-refuses-in-a-large-network.md).
+That last rule bred [bug 3320](bug-3320-a-partial-device-refuses-in-a-large-network.md).
 
 ## Test
 
-`meetings/same_facts/no_room/partial.rs`.
+`meetings/same_facts/no_room/partial.rs`. Its depot had the default allowances, and so had room. It now has the gate's.
 
 ## What it cost
 

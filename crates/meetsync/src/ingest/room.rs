@@ -3,14 +3,10 @@
 //! Such a subtree may have declined a roster or an enrollment, or a peer may have held one back, so no answer that
 //! either could change is given. This is worked out from the store alone. So it outlasts restarts, no witness can
 //! talk a device out of it, and a device that takes a full subtree from a peer finds it full too.
-//!
-//! A partial store allows more than a whole one may, and cannot tell how much that does. So it adds the subtrees in which
-//! its last whole witness had no room, if they are large enough for that to be true.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -34,38 +30,6 @@ pub(super) struct RoomSearch {
     last: Mutex<Option<(StoreVersion, Arc<[Subtree]>)>>,
     candidates: Mutex<Option<Arc<Candidates>>>,
     large: LargeChildren,
-    at_witness: Mutex<Option<Arc<AtWitness>>>,
-}
-
-/// Where a whole witness had no room.
-struct AtWitness {
-    witness: Subtree,
-    /// The uptime at which that agreement expires.
-    until: Duration,
-    full: Vec<Subtree>,
-    /// Those that the store bears out, which hold until a fact is added.
-    borne_out: Mutex<Option<(StoreVersion, Vec<Subtree>)>>,
-}
-
-impl AtWitness {
-    fn borne_out(&self, allowances: &Allowances, view: &View) -> Result<Vec<Subtree>> {
-        if let Some((_, full)) = self.borne_out.lock().clone().filter(|(of, _)| *of == version_of(view)) {
-            return Ok(full);
-        }
-        let mut full = Vec::new();
-        for subtree in self.full.iter().filter(|subtree| subtree.len() > 1) {
-            if view.entitlement(subtree)?.admin_of.is_some()
-                && view.first_revoked(&self.witness)?.or(view.first_revoked(subtree)?).is_none()
-                && allowances.lacks_room_at_peers(view, subtree)?
-            {
-                full.push(subtree.clone());
-            }
-        }
-        if view.has_exact_sums() {
-            *self.borne_out.lock() = Some((version_of(view), full.clone()));
-        }
-        Ok(full)
-    }
 }
 
 /// The admins that may lack room before another is enrolled, or the store's cost leaves `costs`.
@@ -151,7 +115,7 @@ impl RoomSearch {
         for admin in admins {
             if !full.iter().any(|wider| wider.holds(admin))
                 && view.first_revoked(admin)?.is_none()
-                && allowances.level(view, admin)?.lacks_room()
+                && allowances.lacks_room_at_peers(view, admin)?
             {
                 full.push(admin.clone());
             }
@@ -168,23 +132,9 @@ impl AllowanceUse {
 }
 
 impl Ledger {
-    /// The widest live subtrees of admins that have no room, here or on this partial device's last whole witness.
+    /// The widest live subtrees of admins that have no room, here or on a whole device.
     pub(crate) fn without_room(&self, view: &View) -> Result<Arc<[Subtree]>> {
-        let (allowances, at_witness) = (&self.options.allowances, self.room.at_witness.lock().clone());
-        let here = self.room.without_room(allowances, view)?;
-        Ok(match at_witness.filter(|it| !it.full.is_empty() && self.options.clock.uptime() < it.until) {
-            Some(it) => here.iter().cloned().chain(it.borne_out(allowances, view)?).collect(),
-            None => here,
-        })
-    }
-
-    /// Takes the word of a whole witness, which counts `until` that uptime, in place of any earlier one.
-    pub(crate) fn note_full_at_witness(&self, witness: &Subtree, until: Duration, full: &[Subtree]) {
-        let last = &mut *self.room.at_witness.lock();
-        if self.store().keep().is_some() && last.as_ref().is_none_or(|last| last.until <= until) {
-            let (witness, full, borne_out) = (witness.clone(), full.to_vec(), Mutex::default());
-            *last = Some(Arc::new(AtWitness { witness, until, full, borne_out }));
-        }
+        self.room.without_room(&self.options.allowances, view)
     }
 
     /// The widest live subtrees below `top` that have no room, those of devices too.
@@ -216,7 +166,7 @@ fn search_from_top(allowances: &Allowances, view: &View, large: &LargeChildren) 
             {
                 continue;
             }
-            let lacks_room = !is_root && allowances.level(view, &subtree)?.lacks_room();
+            let lacks_room = !is_root && allowances.lacks_room_at_peers(view, &subtree)?;
             if lacks_room { full.push(subtree) } else { open.push(subtree) }
         }
     }

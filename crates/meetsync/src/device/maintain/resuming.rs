@@ -63,7 +63,6 @@ impl Device {
         {
             let mut agreements = self.0.agreements.lock();
             for agreement in left.agreements {
-                self.note_room_of(&agreement);
                 agreements.record(Agreement { generation: view.generation(), ..agreement });
             }
             drop(agreements);

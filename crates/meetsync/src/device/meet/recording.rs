@@ -86,18 +86,10 @@ impl Device {
             }
         }
         self.make_room_for_agreements()?;
-        self.note_room_of(&agreement);
         self.0.agreements.lock().record(agreement);
         self.review_awaited();
         self.store().notify();
         Ok(true)
-    }
-
-    pub(in crate::device) fn note_room_of(&self, agreement: &Agreement) {
-        if agreement.witness_keep.is_none() {
-            let until = agreement.as_of.saturating_add(self.0.settings.stale_after);
-            self.0.ledger.note_full_at_witness(&agreement.witness, until, &agreement.full_at_witness);
-        }
     }
 
     pub(in crate::device) fn make_room_for_agreements(&self) -> Result<(), Error> {

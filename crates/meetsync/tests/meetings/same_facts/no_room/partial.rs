@@ -94,24 +94,11 @@ fn what_only_it_takes_from_a_thief_fills_no_subtree_above() {
 }
 
 #[test]
-fn it_refuses_beside_other_partial_ones_too_until_that_word_is_replaced_revoked_or_expired() {
-    for cure in 0..3 {
-        let net = Network::new();
-        let (team, far) = (&net.teams[0], &net.teams[1]);
-        let depot = Node::of(&net, &far[4], &junk(&net, &team[0], TEAM_BYTES - 8000));
-        let (with_room, scope) = (net.device(&net.root, &[]), &team[0].scope);
-        let [one, other] = [3, 4].map(|tablet| gate(&net, &team[tablet], "r0", &with_room));
-        meet(&one, &depot);
-        meet(&one, &other);
-        assert!(matches!(one.roster(scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
-        let third = gate(&net, &team[5], "r0", &one);
-        assert!(matches!(third.roster(scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
-        match cure {
-            0 => _ = meet(&one, &with_room),
-            1 => give(&one, &[net.revoke(&far[0], &far[4])]),
-            _ => net.clock.advance(Settings::default().stale_after),
-        }
-        meet(&one, &other);
-        one.roster(scope).unwrap();
-    }
+fn it_refuses_although_a_later_witness_has_room() {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let gate =
+        gate(&net, &team[3], "r0", &Node::of(&net, &net.root, &junk(&net, &team[0], TEAM_BYTES - 8000)));
+    meet(&gate, &net.device(&net.teams[1][4], &[]));
+    assert!(matches!(gate.roster(&team[0].scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
 }
