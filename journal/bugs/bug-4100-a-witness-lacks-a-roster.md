@@ -1,12 +1,12 @@
 # Bug 4100: a witness vouched for a roster that it knew to be outdated
 
-**Found by** an independent check of the core. **Fixed.**
+**Found by** an independent check of the core. **Partly fixed.**
 
 A depot had verified a removal, and its full disk had declined it, or damage had taken it. It refused about that team itself. But a gate said `allowed` on its word, also one that had known better before a wipe.
 
 **Cause.** The list of awaited facts guarded only the device's own answers.
 
-**Fix.** A meeting begins by naming the rosters that the device awaits (`Lacks`). The peer does not count that meeting for such a team, until it holds a version as high or the signer has fallen. Its other agreements stand, so a liar spoils only its own word.
+**Fix.** A meeting begins by naming the rosters that the device awaits (`Lacks`). The peer does not count that meeting for such a team, until it holds that roster, a higher one is in force or the signer has fallen. Its other agreements stand, so a liar spoils only its own word.
 
 `Omission::Unvouched` needs no new message. But for a coordinator's roster it would stop every answer about her region, and catching up.
 
@@ -16,4 +16,4 @@ A depot had verified a removal, and its full disk had declined it, or damage had
 
 The simulator's two judges now take that refusal as true, and [bug 78's](bug-78-a-cut-meeting.md#keys-below-the-carrier), but only after they have seen such a message for that team or key (`checks/warnings.rs`).
 
-**Bounds.** It names 64 rosters, shared down the tree, and no awaited enrollment. Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.
+**Left.** It names 64 rosters, shared down the tree. A second list by one signer at one version is not told from the first. A roster whose signer's enrollment was declined with it is not named: `nor_if_it_awaits_the_enrollment_of_that_rosters_signer` is marked. Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.

@@ -35,7 +35,8 @@ impl Warnings {
             self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && is_above(peer))
         };
         let is_later = |(team, version): &(Scope, u64)| {
-            question.team() == Some(team) && held.roster(team).is_none_or(|(in_force, _)| in_force < *version)
+            question.team() == Some(team)
+                && held.roster(team).is_none_or(|(in_force, _)| in_force <= *version)
         };
         subtree.is_some_and(is_called_revoked) || self.lacked.iter().any(is_later)
     }

@@ -256,14 +256,16 @@ impl AnswerContext<'_> {
         Ok(self.support_for_versions(team, lowest, &|it| has_say(it) && full_at(it).is_none())?.or(Err(why)))
     }
 
-    /// Those in which the witness has said that it lacks a live roster of `team`, above all that are held here.
+    /// Those in which the witness has said that it lacks a live roster of `team` that could decide, and that is not held here.
     fn meetings_with_witnesses_behind(&self, team: &Scope, lowest: u64) -> crate::store::Result<Vec<u64>> {
         let mut meetings = Vec::new();
         for agreement in self.agreements.iter() {
             for (signer, _, version) in
-                agreement.lacked_by_witness.iter().filter(|it| it.1 == *team && it.2 > lowest)
+                agreement.lacked_by_witness.iter().filter(|it| it.1 == *team && it.2 >= lowest)
             {
-                if self.trust.highest_version(team)? < Some(*version) && self.trust.is_live(signer)? {
+                if !self.trust.view().has_roster(signer, team, *version, None)?
+                    && self.trust.is_live(signer)?
+                {
                     meetings.push(agreement.meeting);
                     break;
                 }

@@ -178,3 +178,35 @@ fn a_device_is_no_witness_for_a_team_whose_later_roster_it_awaits() {
         assert_eq!(gate.version(&team[0].scope), Some(2));
     }
 }
+
+/// The version that a gate answers with on the word of a depot whose disk has `declined` some facts.
+fn version_by_word_of_full_depot(net: &Network, held: &[Fact], declined: &[Fact]) -> Option<u64> {
+    let [depot, gate] = [16, 17].map(|at| Node::new(net, at, held));
+    depot.fill_disk();
+    depot.hear(&[held, declined].concat());
+    gate.meet(&depot);
+    gate.version(&net.teams[0][0].scope)
+}
+
+#[test]
+fn nor_if_that_roster_lies_below_a_conflict() {
+    let net = Network::new();
+    let roster = |(version, listed)| net.roster(&net.teams[0][0], version, &net.teams[0][..listed]);
+    assert_eq!(
+        version_by_word_of_full_depot(&net, &[(2, 6), (4, 3), (4, 4)].map(roster), &[roster((3, 5))]),
+        None
+    );
+}
+
+#[test]
+#[should_panic(expected = "it answers")] // Known issue: bug 4100.
+fn nor_if_it_awaits_the_enrollment_of_that_rosters_signer() {
+    let net = Network::new();
+    let (team, deputy) = (&net.teams[0], net.enroll(&net.teams[0][0], meetsync::fact::Role::Admin));
+    let declined = [deputy.enrollment(), net.roster(&deputy, 2, &team[..5])];
+    assert_eq!(
+        version_by_word_of_full_depot(&net, &[net.roster(&team[0], 1, team)], &declined),
+        None,
+        "it answers"
+    );
+}
