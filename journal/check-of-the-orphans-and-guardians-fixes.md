@@ -2,7 +2,7 @@
 
 ## The first scripts, run again
 
-Those of 4251, 4252, 4255 to 4262, 4265, 4266 and 4269 pass unchanged, but 4256's only by radio: with single datagrams it still fails. Those of 4253, 4254, 4263 and 4264 still fail, since each fix asks the user for another step. With that step they pass. Bug 763 was only read, and 4250, 4267 and 4268 were not run.
+Those of 4251, 4252, 4255 to 4262, 4265, 4266 and 4269 pass unchanged, but 4256's only by radio: with single datagrams it still fails. Those of 4253, 4254, 4263 and 4264 still fail, since each fix asks the user for another step. With that step they pass. Of bug 763 only its test was run, and 4250, 4267 and 4268 were not run.
 
 It found bug 4305, two more cases of 4256, and a higher cost of 4261 than its file gave.
 

@@ -1,6 +1,6 @@
 # Bug 4300: a mistaken config moved the second copy, and a restore then forgot a revocation
 
-**Found by** an independent check of the operator's tools. **Fixed.**
+**Found by** an independent check of the operator's tools. **Partly fixed.**
 
 An operator appended a setting that `config.toml` had already, and imported a revocation. The command moved the second copy off the card that `never_restored` named. After the disk was put back to an image, the card vouched for it, and one meeting with the thief gave `allowed`. A misspelt `never_restored`, or a lost file, did the same.
 
@@ -14,4 +14,4 @@ Tests: `test_mistaken_config.py`.
 
 It costs one sync for each move, and no refusal in plain use. Deleting `config.toml` no longer moves the copy back. A stopped device that has been given the former folder loses its seal, and needs a second witness.
 
-The seal stays if the former folder takes no write, since a dying card is a reason to move; the start then warns. It also stays if the device's folder was copied or renamed since its last start, since the original may still use it. A setting that is really removed, or an empty file, moves the copy, and a restore of the whole disk can then lose what came later.
+**Open.** The seal stays if the former folder takes no write, since a dying card is a reason to move; the start then warns. It also stays if the device's folder was copied or renamed since its last start, since the original may still use it. The marked test shows that case. Blanking it there too was not tried. A setting that is really removed, or an empty file, moves the copy, and a restore of the whole disk can then lose what came later.

@@ -94,6 +94,14 @@ class Agents(ProcessTest):
             refusal = tablet.run("join", self.root.ok("invite")["invitation"], "--yes")
         self.assertEqual((refusal.returncode, tablet.key, tablet.daemon.poll()), (ERROR, old, None))
 
+    @known_issue(4302, "a move would end it")
+    def test_a_daemon_knows_that_its_passphrase_file_is_out_of_date(self):
+        with self.with_passphrase():
+            self.root.ok("key", "--passphrase")
+            self.root.serve()
+        self.phrase.write_text("some other words\n")
+        self.assertTrue(self.root.api("GET", "/v1/status")[1].get("lacks_passphrase"), "a move would end it")
+
     def test_a_welcome_whose_secret_cannot_be_opened_says_what_helps(self):
         alma = self.only_in_agent().serve()
         welcome = self.root.ok("welcome", "alma")["welcome"]

@@ -3,13 +3,14 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 CONFIG = 'find_peers = false\nnever_restored = "../card"\n'
 
 
 class MistakenConfig(ProcessTest):
-    def restore_after(self, text):
+    def restore_after(self, text, name="depot"):
         root = self.founder().serve()
         self.thief = root.sponsor("thief", "--role", "admin").serve()
         self.thief.meet(root)
@@ -23,6 +24,7 @@ class MistakenConfig(ProcessTest):
             config.unlink()
         else:
             config.write_text(text)
+        self.depot.dir = self.depot.dir.rename(self.home / name)
         root.ok("revoke", self.thief.key, "--yes")
         self.depot.ok("import", root.ok("export", "--urgent")["bundle"])
         root.stop()
@@ -50,10 +52,17 @@ class MistakenConfig(ProcessTest):
     def test_a_lost_file(self):
         self.assert_it_remembers(None)
 
-    def test_a_folder_that_was_given_up_does_not_let_the_thief_vouch_for_itself(self):
-        self.restore_after("find_peers = false\n")
+    def assert_the_card_vouches_no_more(self, name):
+        self.restore_after("find_peers = false\n", name)
         self.depot.serve().meet(self.thief)
-        self.assertNotEqual(self.depot.run("check", self.thief.key).returncode, YES)
+        self.assertNotEqual(self.depot.run("check", self.thief.key).returncode, YES, "the thief is trusted")
+
+    def test_a_folder_that_was_given_up_does_not_let_the_thief_vouch_for_itself(self):
+        self.assert_the_card_vouches_no_more("depot")
+
+    @known_issue(4300, "the thief is trusted")
+    def test_nor_does_one_that_was_given_up_in_a_renaming(self):
+        self.assert_the_card_vouches_no_more("renamed")
 
 
 if __name__ == "__main__":
