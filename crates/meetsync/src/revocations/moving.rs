@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use super::{CopyFile, HomeFile};
+use super::{CopyFile, HomeFile, Seal};
 use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved};
 use crate::store::{Result, files, remove_if_there};
 
@@ -24,6 +24,8 @@ const WITHOUT_REVOCATIONS: [&str; 8] =
 const MOVING: &str = "moving";
 /// The path under which a folder was last in use. It shows that the host has moved the folder itself.
 const LAST_PATH: &str = "last-path";
+/// An app that is restored on a new phone has a new path and no second folder, and nobody can delete a file for it.
+const IS_PHONE: bool = cfg!(any(target_os = "android", target_os = "ios"));
 const MEND: &str = "Mend that, or put never_restored back if you have changed it";
 
 impl Platform {
@@ -33,7 +35,7 @@ impl Platform {
     /// The second disk is a folder beside it, with `.revocations` added to its name.
     pub fn system(folder: &Path) -> io::Result<Self> {
         let (disk, pointer) = (Arc::new(Folder::lock(folder)?), Pointer::of(folder)?);
-        let second = follow(&pointer, &pointer.default, SecondFolder::lock)?;
+        let second = follow(&*disk, &pointer, &pointer.default, SecondFolder::lock)?;
         Ok(Self { second_disk: Some(second), ..Self::on(disk) })
     }
 
@@ -42,8 +44,9 @@ impl Platform {
     /// start names another folder, or none. If it cannot follow, that start fails.
     pub fn with_never_restored(folder: &Path, never_restored: &Path) -> io::Result<Self> {
         let disk = Arc::new(Folder::lock(folder)?);
-        let second =
-            follow(&Pointer::of(folder)?, never_restored, |place| lock_never_restored(folder, place))?;
+        let second = follow(&*disk, &Pointer::of(folder)?, never_restored, |place| {
+            lock_never_restored(folder, place)
+        })?;
         Ok(Self { second_disk: Some(second), is_never_restored: true, ..Self::on(disk) })
     }
 
@@ -76,6 +79,7 @@ fn lock_never_restored(store: &Path, place: &Path) -> io::Result<SecondFolder> {
 
 /// Brings the second copy to `place`. The caller has locked the store.
 fn follow(
+    store: &dyn Disk,
     pointer: &Pointer,
     place: &Path,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
@@ -89,7 +93,16 @@ fn follow(
     let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
         let mut has_taken = false;
         for former in barred.iter().chain(&pointed).dedup().filter(|former| former.folder != place) {
-            has_taken |= take_named(former, barred.as_ref() == Some(former), pointer, second, place)
+            // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
+            let has_come_here = || match last_path(place)? {
+                _ if barred.as_ref() != Some(former) => Ok(true),
+                Some(last) => Ok(resolved(&last) == former.folder),
+                // Release 0.2.0 leaves none.
+                None if !former.is_expected => Ok(true),
+                None => Ok(pointed.as_ref().is_some_and(|it| it.folder == place)
+                    && Seal::are_of_one_run(store, &**second)),
+            };
+            has_taken |= take_named(former, has_come_here, pointer, second, place)
                 .map_err(|error| refusal(&former.folder, place, pointer, &error))?;
         }
         Ok(has_taken)
@@ -208,7 +221,7 @@ fn unreadable(folder: &Path) -> Option<(PathBuf, io::Error)> {
 
 fn take_named(
     former: &FormerPlace,
-    is_barred: bool,
+    has_come_here: impl FnOnce() -> io::Result<bool>,
     pointer: &Pointer,
     second: &Arc<dyn Disk>,
     place: &Path,
@@ -217,11 +230,9 @@ fn take_named(
         Err(error) if error.kind() == ErrorKind::PermissionDenied && !former.is_expected => Vec::new(),
         names => names?,
     };
-    // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
     if names.is_empty()
-        && former.is_expected
-        && (files_in(place)?.is_empty()
-            || (is_barred && last_path(place)?.is_none_or(|last| resolved(&last) != former.folder)))
+        && (former.is_expected || !IS_PHONE)
+        && (files_in(place)?.is_empty() || !has_come_here()?)
     {
         return Err(not_there(pointer).into());
     }

@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -75,7 +74,6 @@ class MovedSecondCopy(ProcessTest):
         self.keep_it_in(root, "")
         self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
 
-    @known_issue(3302, "it is not there")
     def test_release_0_2_0_has_moved_it_and_the_former_folder_is_deleted(self):
         root, _, pointer = self.root_with_a_place()
         later = (self.home / "first").rename(self.home / "later")
@@ -84,6 +82,17 @@ class MovedSecondCopy(ProcessTest):
         self.keep_it_in(root, "../later")
         started = root.run("list", "teams")
         self.assertNotEqual(started.returncode, ERROR, started.stderr)
+
+    def test_a_restore_from_that_release_still_waits_for_the_later_folder(self):
+        root, _, pointer = self.root_with_a_place()
+        shutil.copytree(root.dir, self.home / "backup", ignore=shutil.ignore_patterns("store.revocations"))
+        (self.home / "first/last-path").unlink()
+        self.keep_it_in(root, "../later")
+        root.ok("list", "teams")
+        (self.home / "later").rename(self.home / "unmounted")
+        shutil.copytree(self.home / "backup", root.dir, dirs_exist_ok=True)
+        self.assertTrue(pointer.read_text().endswith("/first"))
+        self.assertIn("Mount its volume", root.run("status").stderr)
 
     def root_with_a_place(self):
         root = self.founder()
@@ -142,11 +151,12 @@ class MovedSecondCopy(ProcessTest):
 
         self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=unmount)
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_a_renamed_folder_a_lost_store_and_a_former_folder_that_is_not_mounted(self):
         def rename_and_unmount(depot):
             depot.dir = depot.dir.rename(self.home / "renamed")
             (self.home / "first").rename(self.home / "unmounted")
+            if "Mount its volume" in depot.run("status").stderr:
+                (self.home / "unmounted").rename(self.home / "first")
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename_and_unmount)
 

@@ -75,6 +75,12 @@ impl Seal {
         Some([file.change_time().ok()?.unwrap_or_default(), file.birthmark().ok()??].concat())
     }
 
+    /// Whether the store has last run with this second disk, and has not been put back since.
+    pub fn are_of_one_run(store: &dyn Disk, second: &dyn Disk) -> bool {
+        let [of_store, of_copy] = [store, second].map(|disk| Self::read(disk).ok()?.ok());
+        of_store.and(of_copy).is_some_and(|of_copy| Self::identity(store) == Some(of_copy.follows))
+    }
+
     pub fn has_sources(&self) -> bool {
         !(self.repeats.is_empty() && self.provided_by.is_empty())
     }
