@@ -25,3 +25,9 @@ The marked test is `a_kill_after_a_revocation_that_no_disk_and_no_memory_took_br
 Fixed. systemd's `RemoveIPC` clears a user's files there at the last logout, and the flag went with them. The note's stamp now covers the inode and time of one empty file, `/dev/shm/meetsync-UID`. What clears the flags clears that too, and so voids the note.
 
 It costs one empty file for each user, and a meeting after such a clearing and a restart. Another user who plants that file costs a meeting at each restart, and stops no start. A person who deletes the flag alone is not noticed. The test is `test_and_shared_memory_that_is_cleared`.
+
+## Android: tried, and rejected
+
+[The patch](bug-1522-never-resuming.patch) refuses in both histories: a platform with no such memory never resumes. The marked test then gets no yes. But the patch's own test gets it back after one meeting with the same witness, since the revocation was never acknowledged and is gone.
+
+It also fails three tests of [the claim](../../docs/promises.md#what-else-the-manual-claims) of release 0.2.0 that "a kill at rest stops no answer", on the platform that the claim was made for. [The lab's row for iOS](../resuming.md#the-share-of-refusals), which never resumes, has 5.12% of refusals within the hour, against 0.42%. So this case stays open.

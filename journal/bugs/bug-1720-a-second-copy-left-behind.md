@@ -35,7 +35,7 @@ A former folder that is not mounted, beside the copy of an earlier stay, looked 
 Take that history, and one in which an app is restored on a new iPhone: its container has a new path, and the second folder was rightly in no backup. In both, the pointer and the bar were written under another path, and name a folder that is not there. In the second it never will be, and no person can delete a file, so a refusal would stop that app for good.
 A device that has not yet started with this release has no bar, and is as before.
 
-The tests are in `test_moved_second_copy.py`, `test_lost_pointer.py` and `seals/moving.rs`. The last case has a marked one in the first.
+The tests are in `test_moved_second_copy.py`, `test_lost_pointer.py` and `seals/moving.rs`.
 
 ## Measured before the fix
 
@@ -50,3 +50,11 @@ On real daemons of `215e0d4c`, a whole, old or lost store was combined with each
 The five are an old store with any of the three mishaps, and a lost one with the last two. So each takes the change and two faults, all between two starts. The first table lacks two of them: an old store with a renamed folder or a lost pointer.
 
 **An independent check of that argument,** by reading: it holds for an app. It does not cover the daemon, whose operator can delete the pointer, so a refusal there would stop nobody for good. The host knows which of the two it is.
+
+## The daemon's case
+
+Fixed. Except on Android and iOS, a device whose folder has a new path now waits for the former folder like any other. The marked test has lost its mark, and now mounts the folder when it is told to.
+
+**Cost.** A device's folder that is restored under another path, with another `never_restored` and without its second folder, starts only once the files that the refusal names are deleted.
+
+**What is left.** On a phone the two histories above hold. No test shows that, since none is built for one. And after a rename, a copy in the new folder is believed if it has no `last-path`, which may be one of an earlier stay under release 0.2.0. To demand matching seals there was tried, and stopped a device whose two folders had been moved together.

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -75,9 +76,17 @@ class MovedSecondCopy(ProcessTest):
         self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
 
     def test_release_0_2_0_has_moved_it_and_the_former_folder_is_deleted(self):
+        self.assert_it_starts_after_such_a_move(without=["last-path"])
+
+    @known_issue(3302, "it is not there")
+    def test_so_it_has_with_a_blank_seal(self):
+        self.assert_it_starts_after_such_a_move(without=["last-path", "seal"])
+
+    def assert_it_starts_after_such_a_move(self, without):
         root, _, pointer = self.root_with_a_place()
         later = (self.home / "first").rename(self.home / "later")
-        (later / "last-path").unlink()
+        for name in without:
+            (later / name).unlink()
         pointer.write_text(f"{pointer}\n{later}")
         self.keep_it_in(root, "../later")
         started = root.run("list", "teams")
@@ -159,6 +168,15 @@ class MovedSecondCopy(ProcessTest):
                 (self.home / "unmounted").rename(self.home / "first")
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename_and_unmount)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_the_same_beside_a_copy_that_release_0_2_0_left_in_the_new_place(self):
+        def rename_and_unmount(depot):
+            (self.home / "second/last-path").unlink()
+            depot.dir = depot.dir.rename(self.home / "renamed")
+            (self.home / "first").rename(self.home / "unmounted")
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=rename_and_unmount)
 
     def assert_it_outlasts(self, restoring):
         root = self.founder().serve()
