@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from . import unread
-from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Run
+from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Call, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
 # A commit that has put so much in force may leave other pending facts to the next.
@@ -213,6 +213,11 @@ def check_notices(history, findings, run, debt):
     debt.notices |= run.acks[-1].notices
 
 
+def names_a_fallen_guardian(call: Call) -> bool:
+    guardians = call.args["consent"]["guardians"]["keys"] if call.op == "enrollments" else ()
+    return any(call.run.most_trust(call.end).standing(key) in ("revoked", "cut_off") for key in guardians)
+
+
 def check_health(findings, run):
     """A crash or a power loss is not damage, and nothing but a full disk excuses a failure."""
     findings.count("starts")
@@ -230,6 +235,8 @@ def check_health(findings, run):
         elif call.error == "failed":
             findings.count("requests that failed")
             findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
+        elif call.error == "bad_request" and names_a_fallen_guardian(call):
+            findings.count("enrollments refused for a fallen guardian")
         elif call.error in ("bad_request", "no_such_endpoint", "too_large"):
             findings.require(False, RUNNING, call, f"a documented request got {call.error}")
         elif call.error == "unknown_cursor" and call.end > run.compacted_at:
