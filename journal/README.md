@@ -202,6 +202,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [gaps-second-check](gaps-second-check.md) | A second independent check of the fixes for lost rosters and full subtrees |
 | [witnesses-check](witnesses-check.md) | An independent check of the fixes about witnesses |
 | [disputed-members-checked](disputed-members-checked.md) | An independent check of disputed members, and of five changes to the tests |
+| [check-of-the-orphans-and-guardians-fixes](check-of-the-orphans-and-guardians-fixes.md) | An independent check of the fixes of bugs 763 and 4250 to 4269 |
 | [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
 | [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
 | [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
@@ -302,7 +303,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [52](bugs/bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
 | [53](bugs/bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
 | [54](bugs/bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; a stolen admin's own subtree is a limit, and two targets of speed are missed |
-| [55](bugs/bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
+| [55](bugs/bug-55-a-repair-starts-over.md) | A repair starts over at each start | partly fixed |
 | [56](bugs/bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
 | [57](bugs/bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
 | [58](bugs/bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
@@ -325,8 +326,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [74](bugs/bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
 | [75](bugs/bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
 | [76](bugs/bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
-| [78](bugs/bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | **open**: forced |
-| [81](bugs/bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
+| [78](bugs/bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | partly fixed |
+| [81](bugs/bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | partly fixed |
 | [82](bugs/bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
 | [83](bugs/bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
 | [85](bugs/bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed |
@@ -471,7 +472,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [314](bugs/bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | fixed, within its fallen subtree's room |
 | [320](bugs/bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
 | [321](bugs/bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
-| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
+| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | open |
 | [331](bugs/bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
 | [350](bugs/bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
 | [351](bugs/bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
@@ -554,7 +555,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [566](bugs/bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
 | [567](bugs/bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
 | [568](bugs/bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a false flag, which an admin above can clear |
+| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | open |
 | [570](bugs/bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
 | [580](bugs/bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
 | [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
@@ -671,7 +672,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
 | [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed |
 | [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | partly fixed |
-| [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
+| [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | fixed |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
 | [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
 | [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
@@ -739,7 +740,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
-| [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | open |
+| [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | fixed |
 | [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
 | [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
 | [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
@@ -748,20 +749,20 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
 | [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
+| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | fixed |
 | [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | partly fixed |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
 | [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
 | [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
 | [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
-| [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | open |
+| [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | partly fixed |
 | [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
 | [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | fixed |
 | [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | fixed |
 | [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | fixed |
 | [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | fixed |
 | [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | fixed |
-| [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
+| [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | fixed |
 | [2001](bugs/bug-2001-a-snapshot-shared-the-live-log.md) | Copying over a snapshot changed the live store | fixed |
 | [2002](bugs/bug-2002-a-read-only-snapshot-stopped-the-device.md) | Making a snapshot read-only stopped the device | fixed |
 | [2003](bugs/bug-2003-a-store-replaced-under-the-daemon.md) | A daemon whose store was replaced acknowledged into deleted files | fixed |
@@ -822,7 +823,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2301](bugs/bug-2301-callers-cut-each-other.md) | Callers beyond max_meetings cut each other before revocations cross | fixed |
 | [2302](bugs/bug-2302-a-dropping-link-stalls.md) | A transfer stalls on a link that drops every call | fixed |
 | [2303](bugs/bug-2303-silent-peers-hold-all-turns.md) | Paused peers hold all turns for dialing | fixed |
-| [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md) | A new enrollment waits behind its own sponsor's earlier ones | open |
+| [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md) | A new enrollment waits behind its own sponsor's earlier ones | fixed |
 | [2350](bugs/bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
 | [2351](bugs/bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
 | [2352](bugs/bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | fixed |
@@ -898,7 +899,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2759](bugs/bug-2759-a-partial-device-asks-for-a-given-consent.md) | A partial device asked for a consent that was given and accepted | fixed |
 | [2770](bugs/bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | fixed |
 | [2771](bugs/bug-2771-a-handover-waits-for-the-leavers-subkey.md) | `handover status` waited for ever for the leaver's own subkey | fixed |
-| [2772](bugs/bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | open |
+| [2772](bugs/bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | partly fixed |
 | [2773](bugs/bug-2773-a-stale-partial-device-still-blames.md) | A partial device that was also stale still asked for a given consent | fixed |
 | [2774](bugs/bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | fixed |
 | [2775](bugs/bug-2775-a-subkey-is-sent-for-the-secret.md) | `accept` told every subkey to fetch the members' secret | fixed |
@@ -908,7 +909,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2781](bugs/bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
 | [2782](bugs/bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
 | [2783](bugs/bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
-| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | partly fixed |
+| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | fixed |
 | [3050](bugs/bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
 | [3051](bugs/bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
 | [3052](bugs/bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
@@ -921,7 +922,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3101](bugs/bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | partly fixed |
 | [3150](bugs/bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
 | [3151](bugs/bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | partly fixed |
-| [3152](bugs/bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | open |
+| [3152](bugs/bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | fixed |
 | [3200](bugs/bug-3200-a-second-join-erases-a-guardians-key.md) | A second `join` erased a guardian's key with no question | fixed |
 | [3201](bugs/bug-3201-except-is-ignored.md) | `handover accept --except` passed over a key further down | fixed |
 | [3202](bugs/bug-3202-the-console-settles-without-the-lower-lists.md) | Settling a conflict, the console ticked a removed member as being on every list | fixed |
@@ -930,14 +931,14 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3270](bugs/bug-3270-old-revocations-push-news-off-the-radio.md) | In an old network, the radio never sent most of a team's new revocations | fixed |
 | [3271](bugs/bug-3271-the-radio-is-silent-without-the-enrollment.md) | A radio did not send a revocation whose enrollment it lacked | fixed |
 | [3272](bugs/bug-3272-called-while-dialing.md) | A Bluetooth app that was called while it dialed never dialed again | fixed |
-| [3273](bugs/bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | open |
+| [3273](bugs/bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | partly fixed |
 | [3275](bugs/bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open |
 | [3300](bugs/bug-3300-a-restored-folder-starts-without-its-card.md) | A folder that is restored from nothing starts without its card | fixed |
 | [3301](bugs/bug-3301-a-whole-copy-is-called-missing.md) | A device does not start, and calls its whole second copy missing | fixed |
-| [3302](bugs/bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | open |
-| [3303](bugs/bug-3303-two-homes-keep-a-larger-reserve.md) | A short dip into the reserve can still last | open |
-| [3304](bugs/bug-3304-a-used-half-store-is-discarded.md) | A half store that release 0.2.0 has used is discarded | open |
-| [3305](bugs/bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | open |
+| [3302](bugs/bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | partly fixed |
+| [3303](bugs/bug-3303-two-homes-keep-a-larger-reserve.md) | A short dip into the reserve can still last | fixed |
+| [3304](bugs/bug-3304-a-used-half-store-is-discarded.md) | A half store that release 0.2.0 has used is discarded | fixed |
+| [3305](bugs/bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | fixed |
 | [3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
 | [3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
 | [3340](bugs/bug-3340-confirmed-by-witnesses-without-room.md) | Wiped devices were confirmed by witnesses that had no room for their revocations | fixed |
@@ -948,19 +949,55 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3381](bugs/bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bugs/bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
 | [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | open |
-| [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open |
-| [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | open |
-| [3400](bugs/bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | partly fixed |
+| [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | partly fixed |
+| [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
+| [3400](bugs/bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
 | [3401](bugs/bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
-| [3402](bugs/bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | open |
+| [3402](bugs/bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | fixed |
 | [3403](bugs/bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
-| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | open |
+| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | fixed |
 | [3421](bugs/bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
-| [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | open |
+| [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
 | [3423](bugs/bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
 | [3440](bugs/bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
 | [3441](bugs/bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
-| [3442](bugs/bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | open |
+| [3442](bugs/bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | partly fixed |
 | [3443](bugs/bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
-| [3460](bugs/bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | open |
+| [3460](bugs/bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | fixed |
+| [4000](bugs/bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open |
+| [4001](bugs/bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open |
+| [4050](bugs/bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
+| [4051](bugs/bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | open |
+| [4100](bugs/bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | partly fixed |
+| [4101](bugs/bug-4101-a-long-search-ends-a-briefing.md) | Many rosters ended a new device's briefing | fixed |
+| [4102](bugs/bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | open |
+| [4150](bugs/bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | partly fixed |
+| [4200](bugs/bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | partly fixed |
+| [4201](bugs/bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | fixed |
+| [4202](bugs/bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | open |
 | [4250](bugs/bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |
+| [4251](bugs/bug-4251-a-removal-hits-the-old-key.md) | `roster remove` by nickname took off only a rescued device's old key | fixed |
+| [4252](bugs/bug-4252-a-fallen-key-becomes-a-guardian.md) | A revoked or cut-off key was taken as a guardian | fixed |
+| [4253](bugs/bug-4253-the-way-back-from-a-total-loss.md) | The guide's way back from a total loss left most branches refusing | fixed |
+| [4254](bugs/bug-4254-a-raise-misses-the-deputys-chain.md) | `allowance raise` did not say that a standing deputy must raise too | fixed |
+| [4255](bugs/bug-4255-a-failed-enroll-has-enrolled.md) | `enroll --team` with another admin's team failed, but had enrolled the key | fixed |
+| [4256](bugs/bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | partly fixed |
+| [4257](bugs/bug-4257-an-apps-code-lacks-the-earlier-key.md) | An app's QR code left out a stolen tablet's earlier key | fixed |
+| [4258](bugs/bug-4258-an-apps-request-passes-for-a-newcomers.md) | An app's request for a second sponsor passed for a newcomer's | fixed |
+| [4259](bugs/bug-4259-revoked-while-the-key-store-waits.md) | A revoked tablet was rescued if its revocation came while the key store waited | fixed |
+| [4260](bugs/bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | partly fixed |
+| [4261](bugs/bug-4261-an-orphan-dials-nobody.md) | A revocation that came before its enrollment dialed nobody | fixed |
+| [4262](bugs/bug-4262-the-consoles-codes-leave-some-out.md) | "Show them all as a QR code" left out revocations | fixed |
+| [4263](bugs/bug-4263-a-moved-app-is-deaf.md) | An app that had moved could not read datagrams until it met its sponsor | fixed |
+| [4264](bugs/bug-4264-an-apps-events-have-no-cursor.md) | An app that resumed its events skipped some | fixed |
+| [4265](bugs/bug-4265-a-screenshot-of-the-console-is-not-read.md) | Half the screenshots of the console's code for three revocations could not be read | fixed |
+| [4266](bugs/bug-4266-a-damaged-console-takes-no-code.md) | The console of a damaged device offered no way to scan a revocation | fixed |
+| [4267](bugs/bug-4267-shut-down-does-not-wait-for-calls.md) | `open` just after `shut_down` can find the folder in use | open |
+| [4268](bugs/bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
+| [4269](bugs/bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
+| [4300](bugs/bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | partly fixed |
+| [4301](bugs/bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | fixed |
+| [4302](bugs/bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | partly fixed |
+| [4303](bugs/bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
+| [4304](bugs/bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
+| [4305](bugs/bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
