@@ -53,7 +53,7 @@ pub fn provision_node(nodes: &mut [Node], [source, target]: [usize; 2], rng: &mu
             || target.disk.fault_count().is_none();
         ensure!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
         // Half of a snapshot promises no fact, but must not pass for the whole.
-        promised.may_be_lost.extend(promised.model.valid.keys());
+        promised.may_be_lost.extend(promised.model.valid.keys().chain(promised.model.carried.keys()));
         promised.is_half_provisioned = true;
         // Facts from outside are added like the operator's, so the home has what the store did not take.
         if provenance == Provenance::Outside {

@@ -123,16 +123,26 @@ impl Node {
         let held = self.observer.model.valid.values().filter_map(Fact::revocation);
         let held = held.filter(|fact| at_home.contains(&fact.id()));
         let all = revocations.iter().copied().chain(held).unique_by(|fact| fact.id());
-        if all.map(|fact| charge(&fact)).sum::<usize>() > room {
+        let too_much = all.map(|fact| charge(&fact)).sum::<usize>().saturating_sub(room);
+        if too_much > 0 {
+            let is_trusted =
+                |fact: &&&Fact| fact.revoked_key().is_some_and(|key| self.observer.model.is_trusted(key));
+            let least = revocations.iter().filter(is_trusted).map(charge).min();
+            self.most_beyond_share += least.map_or(0, |least| too_much.div_ceil(least));
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
         }
     }
 
-    /// A disk that is merely full keeps no revocation of a trusted key out of force.
+    /// A disk that is merely full keeps no revocation of a trusted key out of force, but for as many as pass their share.
     pub fn check_taken_on_full_disk(&self) -> Checked {
-        let Some(key) = self.observer.doubted.difference(&self.observer.model.revoked).next() else {
-            return Ok(());
-        };
+        let unstored = self.observer.doubted.difference(&self.observer.model.revoked);
+        let (of_floods, others): (Vec<&Key>, Vec<_>) =
+            unstored.partition(|key| self.beyond_share.contains(key));
+        for (device, key) in self.device.iter().cartesian_product(&of_floods) {
+            let is_trusted = self.disk.undisturbed(|| device.is_trusted(key)).unwrap_or(false);
+            ensure!(RevocationDeclined, !is_trusted, "{} says yes about {key:?}", self.name());
+        }
+        let Some(key) = others.first().or(of_floods.get(self.most_beyond_share)) else { return Ok(()) };
         let is_merely_full = !self.has_small_home()
             && !self.is_corrupted
             && !self.observer.is_unreadable
