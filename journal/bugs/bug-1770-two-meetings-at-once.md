@@ -35,3 +35,7 @@ A further sweep in the same meeting would need a new message: both sides keep th
 
 The schedule now takes the report's advice. It counts such a meeting as broken, so it dials again after 2 s, outside the routine budget, and what the peer was owed stays owed. The meeting itself still ends as partial.
 `revocations_cross/meanwhile.rs` has a test of the first, and a marked test of the second.
+
+## In five fleets on `2d3048cc`
+
+`scripts/check-promises` reported nine such meetings, in `plain`, `mixed`, `full`, `phones_mixed` and `phones_full`. In each, a side that had started at most 3 s before gained 253 to 670 enrollments of revoked keys between its listings around the meeting. So all nine pass the cap of 128.

@@ -11,4 +11,8 @@ What a partial device keeps is worked out from the admins and devices that it ho
 
 **Tests.** `test_new_admin_on_a_partial_device`, and `a_new_admin_stops_no_answer_unless_a_witness_may_have_had_her_rosters`, which cuts the meeting that brings her every 10 ms.
 
-**Left.** The second case is a race, has no test, and was not tried. The next meeting ends it.
+**Left.** No fix of the second case was tried. The next meeting ends it. `a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled` is marked.
+
+It fails `phones_mixed` and `phones_full` of `scripts/check-promises`, with five meetings on `2d3048cc`. Two were between devices of that commit, so it needs no older release.
+In four, the caller got the unsettled admins' enrollments during the meeting, and the listener only afterwards. The listener leads, and so never asks about their subtrees. The caller may be the whole device of the two.
+In the fifth, both got new members of the unsettled coordinator during the meeting, and the caller more.

@@ -170,3 +170,29 @@ fn meetings_that_end_before_the_first_probes_do_cover_every_key_between_them() {
         assert_eq!(stolen.iter().filter(|key| !is_revoked(&taker, key)).count(), 0);
     });
 }
+
+/// A phone that holds little of a full tablet's subtree is docked to a depot that holds so many `keys` there.
+fn assert_survey_ends_at_10_kbit(keys: usize) {
+    let net = Network::new();
+    let tablet = &net.teams[0][4];
+    let subkeys: Vec<Member> = (0..keys).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+    let history: Vec<Fact> = subkeys.iter().map(Member::enrollment).collect();
+    let [depot, phone] = [(20, &history[20..]), (21, &history[..20])].map(|(team, facts)| {
+        let allowances = Allowances { device_bytes: 100 * facts.len() as u64, ..Allowances::default() };
+        net.device_with(&net.teams[team][4], facts, Settings { allowances, ..Settings::default() })
+    });
+    let meeting = net.meet_at(std::time::Duration::from_micros(800), [&phone, &depot], 3600.0, || false);
+    let reasons = meeting.reports.map(|report| report.reason.unwrap_or_default());
+    assert!(reasons.iter().all(|why| why.contains("allowance")), "after {} B: {reasons:?}", meeting.bytes);
+}
+
+#[test]
+#[should_panic(expected = "nothing moved for too long")] // Known issue: bug 4372.
+fn a_survey_of_many_more_keys_than_the_peer_holds_is_not_given_up() {
+    assert_survey_ends_at_10_kbit(16_000);
+}
+
+#[test]
+fn control_a_short_survey_is_not_given_up() {
+    assert_survey_ends_at_10_kbit(1000);
+}

@@ -9,7 +9,7 @@ use meetsync::{
     CallerError, Caps, Device, Error, Intake, Outcome, Platform, Provenance, Refusal, Settings, Staleness,
     WhenStale,
 };
-use meetsync_testkit::link::{both_ways, meet};
+use meetsync_testkit::link::{both_ways, meet, sessions};
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network, scope};
 
@@ -408,4 +408,27 @@ fn hundreds_of_admins_do_not_make_a_kept_team_unkept() {
     assert!(matches!(why(phone.roster(&team[0].scope)), Staleness::NotAgreed { .. }));
     reconcile([&phone, &depot]);
     assert_eq!(phone.roster(&team[0].scope).unwrap().unwrap().version, 7);
+}
+
+#[test]
+#[should_panic(expected = "some facts could not be reconciled")] // Known issue: bug 2604.
+fn a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled() {
+    for arrives_at in 0..8 {
+        let net = Network::new();
+        let depot = net.device(&net.root, &[]);
+        let phone = caught_up(&net, &net.teams[0][2], &["r0"], &depot);
+        give(&depot, &net.filler(50));
+        let mut ends = sessions([&phone, &depot]);
+        for turn in 0..40 {
+            while let Some(bytes) = ends[turn % 2].transmit() {
+                ends[1 - turn % 2].receive(&bytes);
+            }
+            if turn == arrives_at {
+                give(&phone, &[net.admin(&net.root, "r0/t0").enrollment()]);
+            }
+        }
+        for report in ends.map(|end| end.finish()) {
+            assert!(report.outcome == Outcome::Partial && report.unsettled.is_empty(), "{report:?}");
+        }
+    }
 }
