@@ -33,6 +33,8 @@ The causes were read from the traces, with prints and switches in a scratch buil
 
 ## Where the simulator is wrong
 
+All five have been [mended](bugs/bug-4373-five-mistakes-of-the-simulator.md) since.
+
 | seed | contract | what it says | why the device is right |
 | --- | --- | --- | --- |
 | 1800042861 `--at-home` | passes | A compaction dropped a revocation | There was no compaction. A provisioning failed with a disk error, so nothing was acknowledged, and the store is empty. The judge excuses that by the snapshot's valid facts, but this one had only a pending notice |

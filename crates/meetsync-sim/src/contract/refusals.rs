@@ -100,8 +100,11 @@ impl Record {
 
     fn has_only_witness_recanted(&self, error: &Error) -> bool {
         let counts = |met: &&Rc<Met>| met.may_count.get() && self.held.is_trusted_peer(met.peer);
+        let meetings = self.meetings.iter().filter(counts).collect_vec();
+        let [earlier @ .., last] = &meetings[..] else { return false };
         matches!(error, Error::Stale(Staleness::NotAgreed { .. }))
-            && self.meetings.iter().filter(counts).exactly_one().is_ok_and(|met| met.is_recanted.get())
+            && last.is_recanted.get()
+            && earlier.iter().all(|met| met.peer == last.peer && !met.is_honest)
     }
 
     /// How the reason is counted, whether it can be true, and the limit under which it may outlast the faults.
