@@ -12,8 +12,8 @@ use crate::store::view::View;
 const MARKS_AT_ONCE: usize = 4096;
 
 impl View {
-    /// A **quiet** revocation is in force, but is not held: it is not listed, and is offered only while no enrollment of
-    /// its key is held. It may be a thief's junk. Once its key has a live enrollment, it is added again.
+    /// A **quiet** revocation is in force, but is not held: it is not listed, and is not offered if an enrollment of
+    /// its key came first. It may be a thief's junk. Once its key has a live enrollment, it is added again.
     pub fn is_quiet(&self, record: &Record) -> Result<bool> {
         Ok(record.pending && record.fact.via().is_none() && self.get(&record.fact.id())?.is_none())
     }

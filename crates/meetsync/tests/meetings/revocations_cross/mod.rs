@@ -5,5 +5,6 @@ pub mod early_reading;
 pub mod many_at_once;
 pub mod meanwhile;
 pub mod partial_carriers;
+pub mod quiet;
 pub mod reach;
 pub mod surveys;
