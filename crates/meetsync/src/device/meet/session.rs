@@ -186,9 +186,9 @@ impl Session {
             return None;
         }
         let meeting = self.budgeted.meeting.lock();
-        let chain = meeting.is_admitted().then(|| meeting.subtree().to_vec())?;
+        let chain = meeting.is_admitted().then(|| meeting.subtree())?;
         // The meeting hears of that only in its next call.
-        (!meeting.pipeline().has_just_revoked(&chain)).then_some(chain)
+        matches!(meeting.has_lost(&self.host(), &chain), Ok(false)).then(|| chain.to_vec())
     }
 
     /// How it stands so far.

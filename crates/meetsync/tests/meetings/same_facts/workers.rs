@@ -130,6 +130,21 @@ fn a_peer_is_not_admitted_once_the_worker_has_committed_its_revocation() {
 }
 
 #[test]
+fn nor_once_a_revocation_on_its_chain_has_come_from_elsewhere() {
+    let net = Network::new();
+    for revoked in [&net.teams[0][3], &net.teams[0][0]] {
+        let (giver, taker) =
+            (net.device(&net.teams[0][3], &net.filler_in(10..20, 50)), net.device(&net.teams[1][3], &[]));
+        let mut link = Link::new(&giver, &taker);
+        link.talk();
+        give(&taker, &[net.depose(2)]);
+        assert!(link.taker.is_admitted());
+        give(&taker, &[net.revoke(&net.root, revoked)]);
+        assert!(!link.taker.is_admitted());
+    }
+}
+
+#[test]
 fn facts_that_refer_to_an_uncommitted_batch_are_not_sent_again() {
     let bytes_sent = |batch_bytes| {
         let net = Network::new();

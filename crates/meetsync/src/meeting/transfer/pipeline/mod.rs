@@ -126,19 +126,6 @@ impl Pipeline {
         std::mem::take(&mut self.state.lock().committed)
     }
 
-    /// Whether a commit whose result has not been taken has revoked one of these keys.
-    pub(crate) fn has_just_revoked(&self, keys: &[Key]) -> bool {
-        let state = self.state.lock();
-        // What a full disk declines is kept in the home.
-        let has_effect = |delivery: &Delivery| delivery.new > 0 || delivery.is_declined();
-        let groups = state.committed.iter().flat_map(|it| it.batch.groups.iter().zip(&it.deliveries));
-        let sent =
-            groups.filter(|(_, delivery)| has_effect(delivery)).flat_map(|(group, _)| &group.revocations);
-        let pushed =
-            state.pushed.taken.iter().filter(|(_, delivery)| has_effect(delivery)).map(|(key, _)| *key);
-        sent.filter_map(Fact::revoked_key).chain(pushed).any(|key| keys.contains(&key))
-    }
-
     pub(super) fn note_acknowledged(&self, up_to: GroupNumber) {
         self.state.lock().first_unacknowledged = up_to;
     }
