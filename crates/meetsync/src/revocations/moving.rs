@@ -63,7 +63,7 @@ impl Platform {
     pub fn check_never_restored(folder: &Path, never_restored: &Path) -> io::Result<()> {
         let pointer = Pointer::of(folder)?;
         let in_use = pointer.read()?.map_or_else(|| resolved(&pointer.default), |place| place.folder);
-        if resolved(never_restored) != in_use {
+        if resolved(never_restored) != in_use && !is_behind_bar(&pointer, never_restored) {
             let second = lock_never_restored(folder, never_restored)?;
             second.create(MOVING).and_then(|_| second.remove(MOVING))?;
         }
@@ -169,6 +169,10 @@ fn require_volume(former: &FormerPlace, pointer: &Pointer, place: &Path) -> io::
     Err(io::Error::other(format!("the second copy was in {}: {}", folder.display(), not_there(pointer))))
 }
 
+fn is_behind_bar(pointer: &Pointer, place: &Path) -> bool {
+    pointer.default.is_file() && place.ancestors().any(|it| resolved(it) == pointer.default)
+}
+
 /// Lifts the bar, if `place` needs its name, but not before a folder with all the revocations is ready to take that name.
 fn make_way(
     pointer: &Pointer,
@@ -176,7 +180,7 @@ fn make_way(
     fill: impl FnOnce(&Arc<dyn Disk>, &Path) -> io::Result<bool>,
 ) -> io::Result<()> {
     let (default, returning) = (&pointer.default, pointer.returning());
-    if default.is_file() && place.ancestors().any(|it| resolved(it) == *default) {
+    if is_behind_bar(pointer, place) {
         fill(&(Arc::new(Folder::lock(&returning)?) as _), &returning)?;
         fs::remove_file(default)?;
     }

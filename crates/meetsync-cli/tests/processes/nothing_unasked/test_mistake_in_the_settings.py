@@ -45,6 +45,12 @@ class MistakeSinceTheStart(ProcessTest):
         self.assertTrue(comes_to_hold(lambda: (self.tablet.dir / "apart/seal").exists() and self.is_up()))
         self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 200)
 
+    def test_a_restart_back_into_the_default_folder_is_not_refused(self):
+        for folder in ("apart", "store.revocations"):
+            (self.tablet.dir / "config.toml").write_text(f'find_peers = false\nnever_restored = "{folder}"\n')
+            self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 200)
+            self.assertTrue(comes_to_hold((self.tablet.dir / folder / "seal").exists) and comes_to_hold(self.is_up))
+
     def is_up(self):
         try:
             return self.tablet.api("GET", "/v1/status")[0] == 200
