@@ -1,6 +1,6 @@
 # Bug 3422: `declare-current` still confirms some stores that have lost a roster
 
-**Found by** [an independent check](../gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Fixed.**
+**Found by** [an independent check](../gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Partly fixed.**
 
 ## How it shows
 
@@ -21,3 +21,5 @@ Both tests in `test_declared_with_a_loss.py` are unmarked. CI has no program of 
 
 **Cost:** whoever moved a folder under an earlier release, and has not caught up since, needs `--handed-in-again` too.
 If both folders are put back, their files are those of a device that was moved at that time, and the operator's word is all there is.
+
+An independent check agrees with that last sentence. But [some old stores still pass](bug-4350-an-old-store-is-still-declared-current.md) beside a second folder that was left alone.

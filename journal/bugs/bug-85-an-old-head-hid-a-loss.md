@@ -48,7 +48,7 @@ One write can hold several commits, so a power cut that kept only its later page
 
 ## A copy in the second folder
 
-**Fixed,** unless the second folder is old too. Each commit now writes those 24 bytes there as well. If they are ahead of the log at a start, the device has lost facts.
+**Partly fixed.** Each commit now writes those 24 bytes there as well. If they are ahead of the log at a start, the device has lost facts.
 With bytes behind the last whole commit that is damage, and the repair keeps what is intact. With none, the manifest notes the loss, and there is no repair. The copy is then set back, so that catching up ends the refusal. No thief and no power cut can put it ahead.
 
 `a_loss_is_noticed_though_every_copy_of_the_head_is_old` is unmarked. Beside it are blank and spoilt ends, and a whole old store.
@@ -57,3 +57,9 @@ With bytes behind the last whole commit that is damage, and the repair keeps wha
 
 **What is left is forced.** Let every file but the log, in both folders, be as before a commit, and the log end within it. In one history that commit was acknowledged, and four copies went back. In the other the power failed during its first write. The files are the same.
 To refuse in the first is to refuse after each such power cut, and devices that all lose power in one meeting would then have no witness for good. A power cut can make the two unsynced copies old, so it takes that, an old `head` and damage to the log. A third sync in each commit would narrow it to an old second folder.
+
+### An independent check of that argument
+
+**It holds where the copies were put back.** The files of the two histories are the same, and a refusal after every torn write would leave a team that loses power together with no witness.
+
+**It does not hold where a power cut made the two unsynced copies old.** Those files are the same only because we leave out a sync. That is a cost, so this bug is **partly fixed**. The case still takes a power cut within the system's time for writing back, an old `head` and damage to the log. By reading, the second folder also says nothing about commits of release 0.2.0, or about those since it was replaced under a running device.

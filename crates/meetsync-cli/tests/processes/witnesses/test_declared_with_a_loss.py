@@ -4,6 +4,7 @@ import shutil
 import unittest
 import zlib
 
+from known_issues import known_issue
 from test_lost_removals import LostRemoval
 
 
@@ -35,6 +36,28 @@ class DeclaredWithALoss(LostRemoval):
         self.sign(self.alma.key)
         shutil.rmtree(self.alma.dir / "store")
         backup.rename(self.alma.dir / "store")
+        self.assert_it_becomes_no_witness()
+
+    def restore(self, backup):
+        shutil.rmtree(self.alma.dir / "store")
+        shutil.copytree(backup, self.alma.dir / "store")
+
+    @known_issue(4350, "it is a witness")
+    def test_it_is_restored_twice(self):
+        backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
+        self.sign(self.alma.key)
+        self.restore(backup)
+        self.assertNotEqual(self.alma.run("declare-current", "--yes").returncode, 0)
+        self.restore(backup)
+        self.assert_it_becomes_no_witness()
+
+    @known_issue(4350, "it is a witness")
+    def test_it_is_from_before_a_provisioning(self):
+        backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
+        self.root.ok("snapshot", self.home / "snapshot")
+        self.alma.ok("provision", self.home / "snapshot")
+        self.sign(self.alma.key)
+        self.restore(backup)
         self.assert_it_becomes_no_witness()
 
 

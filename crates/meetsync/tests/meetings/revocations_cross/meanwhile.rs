@@ -1,11 +1,14 @@
 //! What reaches a device from elsewhere while it is in a long meeting.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
+use meetsync::platform::MemoryDisk;
 use meetsync::transport::{Next, Schedule};
 use meetsync::{Device, Outcome, Report};
 use meetsync_testkit::link::{Meeting, both_ways};
-use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::network::{count_held, give, maintain, settings};
 use meetsync_testkit::{Member, Network, scope};
 
 /// The enrollments and the revocations of new devices of a team.
@@ -132,6 +135,34 @@ fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
 #[test]
 fn control_the_latest_roster_crosses_if_there_is_no_backlog() {
     assert_the_latest_roster_crosses(0);
+}
+
+fn assert_the_latest_roster_crosses_after_a_restart(before_it: fn(&Device)) {
+    let net = Network::new();
+    let (admin, members, disk) = (&net.teams[10][0], &net.teams[10], Arc::new(MemoryDisk::default()));
+    let for_team = |team| Member { scope: scope(&format!("{}/x{team}", admin.scope)), ..admin.clone() };
+    let earlier = (0..100).cartesian_product(1..=50);
+    let backlog = earlier.map(|(team, version)| net.roster(&for_team(team), version, members)).collect_vec();
+    let removals = [20, 40, 60, 80].map(|team| net.roster(&for_team(team), 51, &members[..5]));
+    let depot = net.device_on(disk.clone(), &net.root, &backlog);
+    maintain(&depot);
+    depot.add_facts(&removals).unwrap();
+    before_it(&depot);
+    drop(depot);
+    let phone = net.device(&net.teams[20][4], &[]);
+    net.meet(&net.restart(disk, &net.root, settings()), &phone, 1.0);
+    assert_eq!(count_held(&phone, &removals), removals.len(), "they wait behind the backlog");
+}
+
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4352.
+fn the_latest_rosters_overtake_a_backlog_after_a_restart() {
+    assert_the_latest_roster_crosses_after_a_restart(Device::prepare_to_stop);
+}
+
+#[test]
+fn control_they_do_after_a_kill_before_their_flush() {
+    assert_the_latest_roster_crosses_after_a_restart(|_| {});
 }
 
 #[test]

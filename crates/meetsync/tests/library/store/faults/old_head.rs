@@ -71,6 +71,21 @@ fn a_loss_is_noticed_though_every_copy_of_the_head_is_old() {
 }
 
 #[test]
+#[should_panic(expected = "it has not noticed")] // Known issue: bug 85.
+fn so_is_one_though_the_second_folder_is_old_too() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let (mut image, copy) = (tablet.store.image(), tablet.copy.image());
+    let roster = [net.roster(&net.teams[1][0], 1, &net.teams[1])];
+    give(&tablet.device, &roster);
+    let log = tablet.log();
+    image.insert(LOG.into(), log[..find(&log, &roster[0].signature().0)].to_vec());
+    tablet.store.restore(image);
+    tablet.copy.restore(copy);
+    assert!(!tablet.mended().device.status().unwrap().caught_up, "it has not noticed");
+}
+
+#[test]
 fn so_is_a_blank_sector_and_a_spoilt_last_record() {
     let old = ["head", "acknowledged"];
     assert!(!after(&old, 1, |log, at| log[at..].fill(0)).1);
