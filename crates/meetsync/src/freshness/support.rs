@@ -137,7 +137,8 @@ impl AnswerContext<'_> {
             return Ok(support);
         };
         // A member may have a further enrollment anywhere, and only a device that has caught up is sure to have heard.
-        let (mut needed, mut scopes) = (vec![Tier::Members.span()], Vec::new());
+        let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
+        let mut scopes = Vec::new();
         for member in &roster.members {
             // Its subkeys are cut off, and nothing below it is kept.
             if self.trust.is_revoked(member)? {
@@ -151,8 +152,7 @@ impl AnswerContext<'_> {
                 scopes.push(grant.scope);
             }
         }
-        // It then holds their subkeys as a whole device does. No meeting agrees on the slots below a member that is full.
-        if !self.is_only_briefed {
+        if needed.is_empty() {
             return Ok(support);
         }
         let has_say = |it: &Agreement| scopes.iter().all(|scope| it.speaks_for(scope));

@@ -5,5 +5,6 @@ pub mod no_room;
 pub mod partial_devices;
 pub mod reports;
 pub mod slots;
+pub mod subkeys_of_members;
 pub mod syncing;
 pub mod workers;
