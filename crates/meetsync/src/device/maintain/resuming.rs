@@ -5,16 +5,19 @@
 //! away while anything arrives, and `journal/resuming.md` has the reasons.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::device::{Device, Error};
 use crate::ingest::{Ledger, Note, Stamp};
 use crate::meeting::Agreement;
 use crate::platform::Platform;
+use crate::store::Subtree;
 
 /// What the last run has left.
 pub(in crate::device) struct LeftNote {
     stamp: Stamp,
     agreements: Vec<Agreement>,
+    called_revoked: Vec<(Subtree, Duration)>,
     /// As this start has found them, before it renewed them.
     seals: [Vec<u8>; 2],
 }
@@ -26,11 +29,8 @@ impl LeftNote {
         let (note, left) = Note::take_from(platform.second_disk.clone().filter(|_| can_resume)?);
         ledger.note = Some(note);
         let (stamp, bytes) = left?;
-        Some(Self {
-            stamp,
-            agreements: postcard::from_bytes(&bytes).ok()?,
-            seals: ledger.seals().identities()?,
-        })
+        let (agreements, called_revoked) = postcard::from_bytes(&bytes).ok()?;
+        Some(Self { stamp, agreements, called_revoked, seals: ledger.seals().identities()? })
     }
 }
 
@@ -62,6 +62,7 @@ impl Device {
             && self.make_room_for_agreements().is_ok()
         {
             let mut agreements = self.0.agreements.lock();
+            agreements.called_revoked = Arc::new(left.called_revoked);
             for agreement in left.agreements {
                 agreements.record(Agreement { generation: view.generation(), ..agreement });
             }
@@ -107,7 +108,8 @@ impl Device {
         )))
     }
 
-    /// Those that count and fit: the whole ones first, and the newest first among equals.
+    /// Those that count and fit: the whole ones first, and the newest first among equals. The keys for which they give
+    /// no yes follow, whatever their size, or a thief could cost the device its agreements by naming many.
     fn agreements_to_note(&self) -> Result<Vec<u8>, Error> {
         let context = self.answer_context()?;
         let mut best = Vec::from_iter(context.agreements.iter().map(|agreement| &**agreement));
@@ -126,7 +128,13 @@ impl Device {
                 noted.push(agreement);
             }
         }
-        Ok(packed(&noted))
+        let mut called_revoked = Vec::new();
+        for called @ (subtree, at) in context.called_revoked.iter() {
+            if noted.iter().any(|it| it.as_of <= *at) && context.trust.is_live(subtree)? {
+                called_revoked.push(called);
+            }
+        }
+        Ok(packed(&(noted, called_revoked)))
     }
 }
 

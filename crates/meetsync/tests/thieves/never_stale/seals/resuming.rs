@@ -4,12 +4,14 @@ use std::fs;
 use std::time::Duration;
 
 use meetsync::fact::{Key, SignError, Signature, Signer};
+use meetsync::meeting::wire::{List, Message, NewsMessage};
 use meetsync::{Device, Error, Identity, Platform, Side, Staleness};
 use meetsync_testkit::link::{meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use super::support::{Home, assert_no_yes};
+use crate::by_hand::tell;
 
 const NOTE: &str = "home/store.revocations/at-rest";
 
@@ -313,4 +315,19 @@ fn a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot() {
     let device = Device::open(platform(), owner.identity(), settings()).unwrap();
     meet(&device, &net.device(peer, &[]));
     assert!(device.is_trusted(&peer.key()).unwrap());
+}
+
+#[test]
+fn a_key_that_its_admin_has_called_revoked_gets_no_yes_after_a_restart() {
+    let net = Network::new();
+    let ((home, device), team) = (at_rest(&net), &net.teams[1]);
+    let names = List(vec![*team[4].key().0.first_chunk().unwrap()]);
+    tell(&team[0], &device, vec![vec![Message::News(NewsMessage::RevokedBelow(names))]]);
+    maintain(&device);
+    drop(device);
+    for _ in 0..2 {
+        let device = home.start();
+        assert_no_yes(&device, &team[4]);
+        assert!(device.is_trusted(&team[3].key()).unwrap());
+    }
 }
