@@ -16,4 +16,4 @@ A depot had verified a removal, and its full disk had declined it, or damage had
 
 The simulator's two judges now take that refusal as true, and [bug 78's](bug-78-a-cut-meeting.md#keys-below-the-carrier), but only after they have seen such a message for that team or key (`checks/warnings.rs`).
 
-**Left.** It names 64 rosters, shared down the tree. A second list by one signer at one version is not told from the first. A roster whose signer's enrollment was declined with it is not named: `nor_if_it_awaits_the_enrollment_of_that_rosters_signer` is marked. Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.
+**Left.** It names 64 rosters, shared down the tree. A second list by one signer at one version is told from the first [only if the disk has lost or declined it](bug-4402-a-witness-lacks-a-second-list.md). A roster whose signer's enrollment was declined with it is not named: `nor_if_it_awaits_the_enrollment_of_that_rosters_signer` is marked. Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.

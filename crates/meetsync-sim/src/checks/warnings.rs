@@ -21,7 +21,7 @@ impl Warnings {
                 self.revoked.extend(names.0.iter().map(|name| (peer, *name)))
             }
             Message::Lacks(rosters) => {
-                self.lacked.extend(rosters.0.iter().map(|(_, team, version)| (team.clone(), *version)))
+                self.lacked.extend(rosters.0.iter().map(|(_, team, version, _)| (team.clone(), *version)))
             }
             _ => {}
         }

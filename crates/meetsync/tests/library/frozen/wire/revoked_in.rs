@@ -51,8 +51,8 @@ fn so_are_the_subtrees_without_room() {
 
 #[test]
 fn so_are_the_rosters_that_it_lacks() {
-    let roster = ([Key([7; 32])].into_iter().collect(), "a/b".parse().unwrap(), 300);
-    let bytes = [&[75, 1, 1, 32][..], &[7; 32], b"\x03a/b", &[172, 2]].concat();
+    let roster = ([Key([7; 32])].into_iter().collect(), "a/b".parse().unwrap(), 300, Some(*b"abc"));
+    let bytes = [&[75, 1, 1, 32][..], &[7; 32], b"\x03a/b", &[172, 2], b"\x01abc"].concat();
     assert_eq!(Message::Lacks(List(vec![roster])).to_bytes().unwrap(), bytes);
     assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
 }

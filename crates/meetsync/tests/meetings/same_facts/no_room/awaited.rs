@@ -210,3 +210,11 @@ fn nor_if_it_awaits_the_enrollment_of_that_rosters_signer() {
         "it answers"
     );
 }
+
+#[test]
+fn nor_if_that_roster_is_its_signers_second_of_the_version_in_force() {
+    let net = Network::new();
+    let roster = |(version, listed)| net.roster(&net.teams[0][0], version, &net.teams[0][..listed]);
+    let version = version_by_word_of_full_depot(&net, &[(1, 3), (2, 6)].map(roster), &[roster((2, 5))]);
+    assert_eq!(version, None, "it answers");
+}
