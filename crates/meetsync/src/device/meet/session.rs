@@ -307,6 +307,8 @@ impl Session {
         let (MeetingFindings { full, retracted, agreement, refused_with, called_revoked }, agreements) =
             (meeting.take_findings(), &self.device.0.agreements);
         if let Some((peer, names)) = called_revoked {
+            // A link that goes silent ends late. They are noted again then, since not all may have had a place.
+            self.device.note_called_revoked(&peer, &names);
             let all = &mut *self.called_revoked.lock();
             all.0 = peer;
             all.1.extend(names);

@@ -4,12 +4,12 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Message, NewsMessage};
 use meetsync::store::address::{Tier, mark_id};
 use meetsync::store::sums::{Sketch, Sum};
-use meetsync::{Device, Outcome};
+use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::is_revoked;
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::tell;
+use crate::by_hand::{Call, tell};
 use crate::support::{assert_no_yes, complete, device, says_yes};
 
 /// A device that has agreed on everything with a witness, and then hears only the first flight of `carrier`.
@@ -102,4 +102,16 @@ fn a_thief_that_calls_keys_revoked_stops_a_yes_only_for_those_that_it_could_revo
         complete(&witness, &gate);
         assert!(says_yes(&gate, &own[1]));
     }
+}
+
+#[test]
+fn a_key_that_its_admin_has_called_revoked_gets_no_yes_while_the_link_is_silent() {
+    let net = Network::new();
+    let (gate, team) = (device(&net, &net.teams[21][4], &[]), &net.teams[0]);
+    complete(&device(&net, &net.teams[22][4], &[]), &gate);
+    let names = [*team[1].key().0.first_chunk().unwrap()].into_iter().collect();
+    let mut call = Call::new(&team[0], Side::Listener, &gate);
+    call.say([Message::News(NewsMessage::RevokedBelow(names))]).listen();
+    assert_no_yes(&gate, &team[1]);
+    assert!(says_yes(&gate, &team[2]));
 }
