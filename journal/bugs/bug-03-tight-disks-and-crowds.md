@@ -105,3 +105,5 @@ Where it still awaits earlier names it asks for only eight in a meeting, or a th
 **Cost.** No refusal. Up to 256 revocations and enrollments cross once for each full subtree, and then up to eight in vain in each meeting.
 
 **Left.** Beyond 256 by one signer, and for keys that are not named, the wait still ends by time. `nor_beyond_the_room_for_quiet_revocations` is marked. That is [bug 13's bound](bug-13-revocations-left-behind.md#what-is-left): a thief can revoke more keys than any room has bits, so two such sets leave the device in one state. Some key is in only one, and is an honest new key in the other history, where a refusal for good would strand it.
+
+**An independent check of that argument,** by reading: it shows that some bound is forced, but not this case. The marked test has 400 revocations, and room for all after the raise. One that is verified and has no place also proves that its signer has revoked more than fit, so a longer wait would fall only on that signer's subtree.

@@ -24,3 +24,5 @@ Still open. With `team_allowance_bytes = 200000`, a whole device stopped short o
 
 A phone keeps a team, and a peer sends it 500 MB that the team's admin has signed. In one history the network has 15 GB, whole devices have taken it all, and the last of it is a removal. In the other the network is small, and the admin's key is stolen. The phone holds the same admins and devices in both, and a thief can say of the size whatever an honest depot would.
 If it declines in both, the honest team is refused on every phone although no whole device warns of anything: that is [bug 3320](bug-3320-a-partial-device-refuses-in-a-large-network.md). Only a size that a root has signed would tell them apart, which needs a new kind of fact, and was not built.
+
+**An independent check of those histories,** by reading: the phone cannot tell them apart, but that does not force the 748 MB. While bug 3320 is open it refuses about the honest team whether it takes those facts or not, and `allowance raise` ends that in both cases.

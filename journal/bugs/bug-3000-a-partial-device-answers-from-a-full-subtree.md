@@ -29,3 +29,5 @@ Such a device refuses where its witness does, and needs one meeting after the ra
 A witness of release 0.2.0 names a full subtree only once that has declined a fact since its start.
 
 A device that keeps one team still answers on the word of another such device, although a whole one has called their region full. That witness has room, and has declined nothing, so this is limit B. The other history is a thief of any team who poses as whole and says the same of a region with room: neither phone holds that region's facts, so both see the same. A refusal would let it stop any team's phones.
+
+**An independent check of those histories,** by reading: they hold for a witness outside the region's chain. They do not cover a root or that coordinator, whose thief could stop the team anyway.
