@@ -115,3 +115,17 @@ fn a_key_that_its_admin_has_called_revoked_gets_no_yes_while_the_link_is_silent(
     assert_no_yes(&gate, &team[1]);
     assert!(says_yes(&gate, &team[2]));
 }
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 78.
+fn no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_than_are_remembered() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let stolen: Vec<Member> = (0..800).map(|_| net.enroll(admin, Role::Device)).collect();
+    let mut facts: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+    let gate = device(&net, &net.teams[21][4], &facts);
+    complete(&device(&net, &net.teams[22][4], &[]), &gate);
+    facts.extend(stolen.iter().map(|tablet| net.revoke(admin, tablet)));
+    net.meet_at(std::time::Duration::from_micros(250), [&device(&net, admin, &facts), &gate], 3.0, || false);
+    stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
+}
