@@ -236,11 +236,6 @@ impl Record {
         self.unlisted();
     }
 
-    /// A failed write has cost it the file by which it tells a kill from a boot (bug 4000).
-    pub fn started_unsealed(&mut self) {
-        self.has_booted = true;
-    }
-
     /// It is down, or says that it cannot read its store.
     pub fn unlisted(&mut self) {
         (self.is_listed, self.upsets) = (false, self.upsets + 1);

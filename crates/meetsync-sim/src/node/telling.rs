@@ -45,12 +45,6 @@ fn shrunk_orphan_bound(caps: &Caps) -> Option<usize> {
 
 impl Node {
     pub(super) fn tell_of_start(&mut self) {
-        // A hollow one has only zeros.
-        let has_seal =
-            || self.disk.image().get("seal").is_some_and(|seal| seal.iter().any(|byte| *byte != 0));
-        if self.disk.errors() > 0 && !has_seal() {
-            self.record.started_unsealed();
-        }
         let Caps { home_bytes, name_bytes, .. } = self.settings.caps;
         self.record.started(Terms {
             name: self.member.name.clone(),
