@@ -31,3 +31,6 @@ It costs one empty file for each user, and a meeting after such a clearing and a
 [The patch](bug-1522-never-resuming.patch) refuses in both histories: a platform with no such memory never resumes. The marked test then gets no yes. But the patch's own test gets it back after one meeting with the same witness, since the revocation was never acknowledged and is gone.
 
 It also fails three tests of [the claim](../../docs/promises.md#what-else-the-manual-claims) of release 0.2.0 that "a kill at rest stops no answer", on the platform that the claim was made for. [The lab's row for iOS](../resuming.md#the-share-of-refusals), which never resumes, has 5.12% of refusals within the hour, against 0.42%. So this case stays open.
+
+**A second independent check** agrees with the first: on Android this is a trade, and not forced. To refuse in both histories costs one meeting, needs no thief, and stops nobody for good. The patch is a real attempt, but it was rejected for its cost: it does end the yes that needs no meeting at all.
+The fix for cleared memory holds on real daemons, and its test fails at `2d3048cc`.

@@ -13,9 +13,9 @@ To leave the label unwritten brings back [bug 1031](bug-1031-a-disk-that-loses-a
 
 ## Fix
 
-After a failed sync the label no longer counts the new records. The names of their keys go behind it, in the same write of one sector. A start doubts those keys, until it has their revocations from the home, the log or any peer. All other answers go on. The next save that works clears the names.
+After a failed sync the names of the new records' keys go behind the label, in the same write of one sector. While they are intact, the label does not need those records. A start doubts those keys, until it has their revocations from the home, the log or any peer. All other answers go on. The next save that works clears the names.
 
-It costs no sync. Release 0.2.0 does not read that part of the sector, so to go back to it just then forgets a revocation that no disk took.
+It costs no sync. Release 0.2.0 does not read that part of the sector, and raises the alarm as before. At first it forgot the revocation, which was [bug 4440](bug-4440-names-that-no-label-asks-for.md).
 
 The tests are `nor_do_they_need_the_operators_word` and `two_disk_errors_and_a_power_cut_raise_no_alarm`. It was also run on a real daemon, with strace failing the syncs.
 

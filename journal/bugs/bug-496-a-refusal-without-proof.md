@@ -37,3 +37,6 @@ Tablet T has agreed with witness W, and then calls depot D of another team. D se
 The thief holds D's key, and a name is the first 8 bytes of T's public key. So it can send every byte that the honest D could, in any protocol. To refuse in the first, T must refuse in the second, about itself and so about its subkeys, and about its whole team if the name is its admin's. The thief can repeat that after each of T's meetings, and at every device in reach. That breaks promise 11.
 
 This covers any refuser that may not revoke the named key. One that may, such as T's own admin, could be believed, and that was not built. It would have to keep only a name for a key of its own branch, and can still end the doubt by revoking that key.
+
+**An independent check of that argument,** by reading: it holds for a refuser that may not revoke the key. Refusing would let one thief stop answers outside its subtree, again and again.
+It does not cover a root, coordinator or admin that has only a name for a key below it. That is neither forced nor tried. It also takes for granted that the proof had no room, which is limit A.

@@ -48,3 +48,6 @@ The store is wiped, and one sector of the second copy cannot be read. It had the
 2. It comes back just after the time by which the device would have answered in the first.
 
 Until then both look alike. To answer is to say yes for K on the word of a witness that has not heard, although the device still has the revocation. Only the disk can bring this about, and every copy is out of reach, which is limit C. So it goes on refusing.
+
+**An independent check of that argument,** by reading: the two histories are alike, and to refuse is right in both. In the first, too, a yes for K would break promise 3.
+It covers only a sector that has, or may have, an only copy. One whose revocations are all still in the home is not limit C, and nothing here shows that a device could not find that out. That part is open without a proof, and gives no wrong answer.

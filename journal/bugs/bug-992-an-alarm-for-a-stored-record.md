@@ -27,6 +27,8 @@ To count only those that the log lacks, each record would need a number in the f
 
 It costs no sync. Harm to every copy of a record that the log may lack still raises the alarm, which is limit C.
 
+It bred [bug 4441](bug-4441-a-record-added-again-hides-a-loss.md). It also has a cost under limit C. If a stored revocation is lost from the home, the log and the second copy at once, the device catches up and may say yes. The alarm used to stop that, but only while the log lacked some other revocation.
+
 ## Test
 
 `harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record`. `no_stored_record_of_the_home_stands_in_for_one_that_the_log_lacks` guards against the small fix.

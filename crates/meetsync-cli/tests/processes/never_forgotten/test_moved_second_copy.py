@@ -103,6 +103,19 @@ class MovedSecondCopy(ProcessTest):
         self.assertTrue(pointer.read_text().endswith("/first"))
         self.assertIn("Mount its volume", root.run("status").stderr)
 
+    @known_issue(4442, "it is not there")
+    def test_a_backup_from_before_both_folders_were_moved_starts(self):
+        root, _, _ = self.root_with_a_place()
+        shutil.copytree(root.dir, self.home / "backup")
+        (moved := self.home / "moved").mkdir()
+        root.dir = root.dir.rename(moved / "root")
+        (self.home / "first").rename(moved / "first")
+        root.ok("list", "teams")
+        shutil.rmtree(root.dir)
+        shutil.copytree(self.home / "backup", root.dir)
+        started = root.run("list", "teams")
+        self.assertNotEqual(started.returncode, ERROR, started.stderr)
+
     def root_with_a_place(self):
         root = self.founder()
         self.keep_it_in(root, "../first")

@@ -44,31 +44,56 @@ pub struct Label {
     /// Counts the rewrites. The records of a file from before one are no stand-in for those that are needed.
     pub edition: u32,
     /// How many records of each kind must be found, since the log cannot stand in for them. It is written after they
-    /// are synced, or that has failed and their names have no room, so a torn write is no loss.
+    /// are synced, or that has failed, so a torn write is no loss.
     pub needed: [usize; 2],
 }
 
 impl Label {
-    /// It is written in place. A write that is cut short spoils one of the two at most, and so does a flipped bit.
     fn to_bytes(self, extent: Extent) -> Vec<u8> {
-        let mut bytes = frame(&(self, extent));
-        bytes.resize(LABEL_BYTES, 0);
-        bytes.repeat(2)
+        twice(&(self, extent))
     }
 
-    /// With these records of names behind it, if they fit.
-    fn to_sector(self, extent: Extent, names: &[HomeRecord]) -> Vec<u8> {
-        let mut bytes = self.to_bytes(extent);
-        bytes.extend(names.iter().flat_map(HomeRecord::to_bytes));
-        bytes.resize(SECTOR_BYTES, 0);
-        bytes
+    /// With no names behind it.
+    fn to_sector(self, extent: Extent) -> Vec<u8> {
+        sector(self.to_bytes(extent), &[])
     }
 
-    /// One of release 0.2.0 has no extent, and counts the whole file.
-    fn from_bytes(bytes: &[u8]) -> Option<(Self, Extent)> {
+    /// It needs fewer records if `names` are the very ones that were written in their stead. One of release 0.2.0 has no
+    /// extent, and counts the whole file.
+    fn from_bytes(bytes: &[u8], names: &[HomeRecord]) -> Option<(Self, Extent)> {
+        if let Some(((label, extent, named), _)) = unframe::<(Self, Extent, Named)>(bytes)
+            && named.digest == digest(names)
+        {
+            return Some((Self { needed: named.needed, ..label }, Extent { end: named.end, ..extent }));
+        }
         let without_extent = || Some((unframe(bytes)?.0, Extent::up_to(u64::MAX)));
         unframe(bytes).map(|(both, _)| both).or_else(without_extent)
     }
+}
+
+/// A label is written in place. A write that is cut short spoils one of the two at most, and so does a flipped bit.
+fn twice(label: &impl Serialize) -> Vec<u8> {
+    let mut bytes = frame(label);
+    bytes.resize(LABEL_BYTES, 0);
+    bytes.repeat(2)
+}
+
+fn sector(mut labels: Vec<u8>, names: &[HomeRecord]) -> Vec<u8> {
+    labels.extend(names.iter().flat_map(HomeRecord::to_bytes));
+    labels.resize(SECTOR_BYTES, 0);
+    labels
+}
+
+/// What a label counts without the records whose names are behind it.
+#[derive(Serialize, Deserialize)]
+struct Named {
+    digest: [u8; 4],
+    needed: [usize; 2],
+    end: u64,
+}
+
+fn digest(names: &[HomeRecord]) -> [u8; 4] {
+    blake3::hash(&names.iter().flat_map(HomeRecord::to_bytes).collect_vec()).as_bytes().as_chunks().0[0]
 }
 
 /// Which records of its own file a label has counted, so that no other can make up for one that is lost.
@@ -237,6 +262,13 @@ impl Reading {
         self.label.is_some_and(|label| found >= label.needed[REVOCATIONS])
     }
 
+    /// Whether it has all the stored revocations of `extent`, and none of them again among the others.
+    fn has_stored_apart(&self, extent: Extent) -> bool {
+        let (stored, others) = self.records.split_at(self.before(extent.stored_end).len());
+        let [all, stored, others] = [&self.records[..], stored, others].map(|some| count(some, REVOCATIONS));
+        stored == extent.stored && all == stored + others
+    }
+
     pub(super) fn drop_records(&mut self) {
         (self.records, self.unsynced, self.ends) = Default::default();
     }
@@ -390,15 +422,14 @@ impl HomeFile {
                 bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
             self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
             let is_written =
-                |it: &Label| it.loss == Loss::default() && it.to_sector(reading.extent, &[]) == labels;
+                |it: &Label| it.loss == Loss::default() && it.to_sector(reading.extent) == labels;
             self.label = reading.label.filter(is_written).map(|label| (label, reading.extent));
             let (known, end) = (
                 if self.is_read() { self.extent } else { reading.extent },
                 FIRST_RECORD + bytes.len() as u64,
             );
-            // A stored record that is lost will be added again, among the others.
-            let has_stored =
-                known.stored_end <= end && reading.revocations_before(known.stored_end) == known.stored;
+            // A stored record that is lost, or may be, will be added again, among the others.
+            let has_stored = is_durable && known.stored_end <= end && reading.has_stored_apart(known);
             self.extent = if has_stored { Extent { end, ..known } } else { Extent::up_to(end) };
             self.saved = 0;
             (self.condition, self.handle) = (Condition::Sound, Some(file));
@@ -515,7 +546,10 @@ impl HomeFile {
                 let needed = [REVOCATIONS, NAMES]
                     .map(|kind| label.needed[kind].saturating_sub(count(new.iter().copied(), kind)));
                 let first = match names_for(&new) {
-                    Some(names) => Label { needed, ..label }.to_sector(self.extent, &names),
+                    Some(names) => {
+                        let named = Named { digest: digest(&names), needed, end: self.extent.end };
+                        sector(twice(&(label, extent, named)), &names)
+                    }
                     None => label.to_bytes(extent),
                 };
                 _ = file.write_at(&first, 0).and_then(|()| file.sync());
@@ -537,7 +571,7 @@ impl HomeFile {
     }
 
     fn write_label(&mut self, file: &dyn File, label: Label) -> std::io::Result<()> {
-        file.write_at(&label.to_sector(self.extent, &[]), 0)?;
+        file.write_at(&label.to_sector(self.extent), 0)?;
         if self.is_only_evidence(label) {
             file.sync()?;
         }
@@ -600,11 +634,12 @@ fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
         reading.failure = Some(error);
         Vec::new()
     });
-    if let Some((label, extent)) = labels.chunks(LABEL_BYTES).take(2).find_map(Label::from_bytes) {
-        (reading.label, reading.extent) = (Some(label), extent);
-    }
     reading.unsynced =
         records_in(labels.get(2 * LABEL_BYTES..).unwrap_or_default()).map(|(it, _)| it).collect();
+    let decode = |bytes| Label::from_bytes(bytes, &reading.unsynced);
+    if let Some((label, extent)) = labels.chunks(LABEL_BYTES).take(2).find_map(decode) {
+        (reading.label, reading.extent) = (Some(label), extent);
+    }
     let bytes = read_records(file, &mut reading);
     (reading, labels, bytes)
 }

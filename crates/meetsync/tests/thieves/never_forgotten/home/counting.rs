@@ -3,6 +3,7 @@
 use super::*;
 
 const LABELS: std::ops::Range<usize> = 0..128;
+const FIRST_RECORD: usize = 4096;
 
 impl Scene {
     /// As if it had been killed between the record and the label.
@@ -61,4 +62,27 @@ fn a_start_that_waits_for_one_file_leaves_the_count_in_the_other() {
         !scene.comes_to_trust(&scene.start_on(scene.own_disks()), &[], scene.stolen()),
         "a yes for a revoked key"
     );
+}
+
+#[test]
+fn a_stored_record_that_was_added_again_makes_up_for_no_lost_one() {
+    let scene = Scene::new();
+    let tablet = scene.full_tablet(&[]);
+    give(&tablet, &[scene.net.depose(3)]);
+    scene.make_room(&tablet);
+    _ = scene.disks[0].remove("reserve");
+    scene.disks.iter().for_each(|disk| disk.leave_free(0));
+    give(&tablet, &scene.revocation());
+    drop(tablet);
+    // As if a sync had failed at a start, which was then killed.
+    scene.disks[1].corrupt(&scene.home_in(1), |bytes| {
+        let end_of = |at: usize| at + 6 + usize::from(u16::from_le_bytes([bytes[at], bytes[at + 1]]));
+        let (stored, end) = (FIRST_RECORD..end_of(FIRST_RECORD), end_of(end_of(FIRST_RECORD)));
+        bytes.copy_within(stored, end);
+    });
+    drop(scene.start_on(scene.own_disks()));
+    for disk in &scene.disks {
+        disk.corrupt(&scene.home_in(0), |bytes| bytes[FIRST_RECORD + 30] ^= 1);
+    }
+    scene.assert_that_its_loss_shows();
 }

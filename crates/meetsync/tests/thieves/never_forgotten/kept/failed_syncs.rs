@@ -237,3 +237,21 @@ fn nor_do_they_need_the_operators_word() {
 fn nor_do_more_than_a_label_can_name() {
     assert!(answers_again_after(&Tablet::new(), 60, true, true), "it has raised the alarm");
 }
+
+/// Release 0.2.0 does not read the names, and so sees the same.
+#[test]
+fn harm_to_the_names_behind_the_labels_brings_no_key_back() {
+    let (scene, is_failing) = (Tablet::new(), Arc::new(AtomicBool::new(false)));
+    drop(scene.set_up(&[]));
+    let tablet = start_failing(&scene, &is_failing, true, true);
+    scene.store.fill_up();
+    is_failing.store(true, Ordering::Relaxed);
+    tablet.add_facts(&scene.revocation()).ok();
+    drop(tablet);
+
+    (0..2).for_each(|folder| scene.harm_home(folder, |bytes| bytes[134] ^= 1));
+    scene.store.make_room();
+    let tablet = scene.start();
+    scene.meet_witnesses(&tablet, &[]);
+    assert!(!says_yes(&tablet, scene.stolen()), "a yes for a revoked key");
+}
