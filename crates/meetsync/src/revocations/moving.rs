@@ -51,11 +51,13 @@ impl Platform {
     }
 
     /// The `never_restored` with which the store in `folder` was last opened. It is for a host that cannot read its own
-    /// settings, and so must not move the second copy.
+    /// settings, and so must not move the second copy. There is none if the copy has gone from there, since an empty one
+    /// would be begun in its place.
     pub fn last_never_restored(folder: &Path) -> io::Result<Option<PathBuf>> {
         let pointer = Pointer::of(folder)?;
         let mut named = pointer.read_bar()?.into_iter().chain(pointer.read()?);
-        Ok(named.find(|place| place.is_expected).map(|place| place.folder))
+        let last = named.find(|place| place.is_expected).map(|place| place.folder);
+        Ok(last.filter(|last| !files_in(last).is_ok_and(|names| names.is_empty())))
     }
 
     /// Fails if the store in `folder` could not take `never_restored` for its second disk. The store may be open, and

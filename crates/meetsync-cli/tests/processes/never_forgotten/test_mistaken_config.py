@@ -52,6 +52,10 @@ class MistakenConfig(ProcessTest):
     def test_a_lost_file(self):
         self.assert_it_remembers(None)
 
+    @known_issue(4300, "'trusted' != 'revoked'")
+    def test_an_emptied_file(self):
+        self.assert_it_remembers("")
+
     def assert_the_card_vouches_no_more(self, name):
         self.restore_after("find_peers = false\n", name)
         self.depot.serve().meet(self.thief)
@@ -63,6 +67,29 @@ class MistakenConfig(ProcessTest):
     @known_issue(4300, "the thief is trusted")
     def test_nor_does_one_that_was_given_up_in_a_renaming(self):
         self.assert_the_card_vouches_no_more("renamed")
+
+
+class CardElsewhere(ProcessTest):
+    """The store is lost, and the card with the revocation is not where it was."""
+
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder()
+        self.config, self.thief = self.root.dir / "config.toml", self.root.sponsor("thief").key
+        self.config.write_text(CONFIG)
+        self.root.ok("revoke", self.thief, "--yes")
+        (self.home / "card").rename(self.home / "elsewhere")
+        shutil.rmtree(self.root.dir / "store")
+
+    def test_a_lost_config_waits_for_it(self):
+        self.config.unlink()
+        self.assertIn("Mount its volume", self.root.run("status").stderr)
+        (self.home / "elsewhere").rename(self.home / "card")
+        self.assertEqual(self.root.standing(self.thief), "revoked")
+
+    def test_a_config_that_names_it_counts_beside_a_mistake(self):
+        self.config.write_text(CONFIG.replace("card", "elsewhere") + "misspelt = 1\n")
+        self.assertEqual(self.root.standing(self.thief), "revoked")
 
 
 if __name__ == "__main__":
