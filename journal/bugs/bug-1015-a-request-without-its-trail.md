@@ -36,4 +36,4 @@ The last is the remedy's cost once every team has had a move, since the search s
 
 It costs one small fact, only where the word was missing. The further reads of `status` were not measured. A partial device no longer calls a list of earlier keys complete unless it keeps that device's scope.
 
-A device with no daemon does the same before each `meetsync meet`: `test_also_by_a_device_that_runs_no_daemon`. That costs one read of `secret.key`. An app must still call `pass_on_earlier_keys`, since only it has the request.
+A device with no daemon does the same before each `meetsync meet`: `test_also_by_a_device_that_runs_no_daemon`. That costs one read of `secret.key`, and one more small fact after an ordinary move by a welcome. An app must still call `pass_on_earlier_keys`, since only it has the request.

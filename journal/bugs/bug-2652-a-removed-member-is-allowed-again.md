@@ -18,3 +18,9 @@ A removal is only an absence from one roster. The member is allowed again if an 
 2. Her thief signed that, before or after her revocation. No fact shows when it was signed.
 
 If the device refuses in the first, one revoked thief stops the answers about every member of its region. Each time an admin adds them again, it signs a higher removal. And since cut-off facts do not travel, devices would differ after a complete meeting. A handover before the revocation keeps her removals, and `revoke` names the teams that have no copy.
+
+## A check of that argument
+
+**The remover is revoked: it holds.** Nothing dates the removal, and a device that never got it holds what it would if there had been none. So verdicts would differ after a complete meeting. One sentence goes too far: a revoked thief's further removals do not travel, so it could not renew them.
+
+**A higher version: it is no proof.** The device holds the live edit, and so can tell the case apart. A refusal there was only modelled, and in the model it ended every such yes. Its price is recorded, but this is a choice for the rule that the highest version wins, and a fix is left to try.

@@ -1,6 +1,6 @@
 # Bug 2772: a guardian under a second sponsor cannot always ask the first guardians
 
-**Found by** an independent check of the handover's fixes. **Fixed** for the console.
+**Found by** an independent check of the handover's fixes. **Partly fixed.**
 
 The fix of [bug 2753](bug-2753-second-guardians-cannot-revoke.md) bred it. Ana's petition now names her own fellows. If they are away, and she asks the key's first guardians, her console calls their true answers forged. The bindings use the same `is_genuine`. Guardians on 0.2.0 refuse to cosign it.
 
@@ -11,3 +11,5 @@ A plan names one enrollment, and the console keeps answers apart by it. To loose
 Test: `test_her_console_takes_the_answer_of_a_first_guardian`. It adds no refusal.
 
 An app must call it too before `is_genuine`. Guardians on 0.2.0 still refuse such a petition.
+
+The console also counts an answer under one enrollment only. If its signer is a guardian under both, he and a first guardian never make a quorum there, though the command line takes the same answers. `GuardianUnderBoth` is marked. No fix was built: the page would need every plan that names him.

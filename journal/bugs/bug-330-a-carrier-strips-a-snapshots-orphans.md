@@ -50,3 +50,7 @@ It has ended for snapshots: `test_a_snapshot_that_it_signed_gives_its_facts_and_
 **Open.** A root has revoked an admin. In one history it has heard that she revoked her tablet, and exports with `d65c0dc`. In the other it has not heard, and exports with a release. Neither file has a part for orphans, and both are signed in the same way, so they are equal byte for byte. A test in `library/device/export.rs` shows that with today's writer, beside the marked `a_bundle_from_before_any_release_catches_nobody_up`.
 
 So to refuse the first is to refuse the bundles of 0.1.0 and 0.2.0. A wiped fleet whose backup is such an export would never catch up from it. And it would gain nothing: the second bundle gives the same yes, since a bundle can be any age.
+
+## A check of that argument
+
+It holds. Equal bytes can get only one treatment, and a refusal would take their way back from fleets with an honest export. The test makes both files with today's writer, so that `d65c0dc` wrote the same bytes is argued and not run.

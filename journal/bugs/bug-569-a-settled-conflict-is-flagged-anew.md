@@ -42,3 +42,7 @@ A device that joins after the leaver's revocation holds two lists of one version
 2. His thief signed both lists, and then the higher one to clear the flag.
 
 So dropping this flag reopens [bug 25](bug-25-conflicts-hidden-from-the-status.md) for every admin. Carrying the leaver's signature needs a new kind of fact, and would mend no handover that 0.2.0 has made.
+
+## A check of that argument
+
+The two histories do leave a later device the same facts. So with today's facts the flag must stay, or a thief clears its own. It proves no more than that: the leaver's signature could be carried in new handovers, so the bug is forced only for those already made. Neither history stops anybody, and no answer is wrong.

@@ -52,4 +52,4 @@ Cost: no refusal. Meanwhile a thief's rosters of those teams stay on that device
 What is left:
 
 - **A wipe.** What she signed while away was on that disk alone. The wiped device holds just what it would if she had signed nothing. Facts that peers had got are cut off, and to send those again would also send every revoked thief's flood. `test_a_wipe` is marked. The cure is a rescue.
-- A device that also has an ordinary second sponsor, and compacts after the leaver's revocation but before its new chain has come. It looks like any device whose stolen sponsor has fallen, which must be able to drop that flood. This was not run.
+- A device that also has an ordinary second sponsor, and compacts after the leaver's revocation but before its new chain has come. It looks like any device whose stolen sponsor has fallen, which must be able to drop that flood. `test_a_compaction_under_a_second_sponsor_…` is marked.

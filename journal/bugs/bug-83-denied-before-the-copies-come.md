@@ -37,3 +37,9 @@ In both, the outsider has met the root, and then gets the root's revocation of t
 2. She left, and a successor has taken the tablet's admin over, out of the outsider's sight.
 
 No later meeting tells them apart either, as long as its witness lacks the copies. So a refusal that covers the second never ends in the first: each theft of an admin would have every device refuse for good about all keys below her, with no cure. Refusing only where a consent to a successor is held would not help this device, which holds none, and the thief can have its puppets sign those. A revocation cannot name a successor, since its bytes are frozen, and a fact beside it does not come in a datagram.
+
+## A check of that argument
+
+It holds for the bug. After a complete meeting with a witness that lacks the copies, the two devices hold the same, and a refusal would never end after a theft.
+
+It does not cover the marked test, whose device has met nobody since the revocation. A refusal until the next complete meeting would pass that, and would end. That window is still a choice, which the promise of an immediate no justifies.

@@ -36,6 +36,24 @@ class BeforeRecovering(Region):
     def test_a_wipe(self):
         self.assert_her_tablet_comes_back(lambda alma: shutil.rmtree(alma.dir / "store"))
 
+    @known_issue(81, "it fell with the leaver")
+    def test_a_compaction_under_a_second_sponsor_before_the_new_chain_has_come(self):
+        alma = self.admin(self.dana, "alma", TEAM)
+        self.gather(alma)
+        self.consent(alma)
+        tablet = alma.sponsor("tablet").key
+        request = alma.ok("join", self.root.ok("invite")["invitation"], "--keep-key", "--yes")["request"]
+        self.root.ok("enroll", request, "--even-if-known", "--yes")
+        self.gather(alma)
+        sign_as_shown(self.omar, "handover", "accept", self.dana.key)
+        self.root.ok("revoke", self.dana.key, "--yes")
+        alma.run("meet", self.root.address)
+        alma.ok("compact", "--yes")
+        meet_all(self.root, self.omar, alma)
+        if alma.ok("status")["has_late_copy"]:
+            sign_as_shown(alma, "handover", "recover")
+        self.assertEqual(alma.standing(tablet), "trusted", "it fell with the leaver")
+
     def test_a_provision(self):
         def provision(alma):
             self.root.ok("snapshot", self.home / "stick")

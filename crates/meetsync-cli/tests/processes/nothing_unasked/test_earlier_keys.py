@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from one_secret import ask, replaced
 from support import ERROR, ProcessTest
 
@@ -61,6 +62,15 @@ class EarlierKeys(ProcessTest):
         self.revoke_only(new)
         self.gather()
         self.assertNotIn("NEW KEY", self.alma.run("status").stdout)
+
+    @known_issue(4461, "she is never told")
+    def test_also_if_she_hears_of_it_from_a_snapshot(self):
+        self.move_to(self.root)
+        self.alma.ok("revoke", self.old, "--yes")
+        self.root.ok("snapshot", self.home / "stick")
+        self.alma.ok("provision", self.home / "stick")
+        self.gather()
+        self.assertIn("NEW KEY", self.alma.run("status").stdout, "she is never told")
 
     def test_whoever_knew_of_the_move_is_not_told_of_it_or_of_the_next(self):
         second = self.move_to(self.sol)
