@@ -1,10 +1,13 @@
 //! A revocation that a full subtree has left quiet still reaches others.
 
+use std::sync::Arc;
+
 use meetsync::fact::Role;
-use meetsync::{Allowances, Settings};
+use meetsync::platform::MemoryDisk;
+use meetsync::{Allowances, Device, Platform, Provenance, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain, open_caught_up, settings};
 
 /// A key has a fallen sponsor, and a live one whose subtree is full on the carrier.
 fn assert_it_is_passed_on(is_cut_off_first: bool) {
@@ -34,4 +37,66 @@ fn a_revocation_from_a_full_subtree_is_passed_on_although_its_key_was_cut_off() 
 #[test]
 fn and_although_a_fallen_sponsors_enrollment_of_the_key_comes_later() {
     assert_it_is_passed_on(false);
+}
+
+fn provisioned(net: &Network, platform: Platform, from: &Device) -> Device {
+    let snapshot = Arc::new(MemoryDisk::default());
+    from.snapshot(&*snapshot).unwrap();
+    meetsync::provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| ()).unwrap();
+    let device = Device::open(platform, net.root.identity(), settings()).unwrap();
+    maintain(&device);
+    device
+}
+
+fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool) {
+    let (net, second_disk) = (Network::new(), Arc::new(MemoryDisk::default()));
+    let platform = || Platform { second_disk: Some(second_disk.clone()), ..net.platform() };
+    let lost = net.enroll(&net.teams[0][4], Role::Subkey);
+    let allowances = Allowances { device_bytes: 100, ..Allowances::default() };
+    let carrier =
+        open_caught_up(platform(), &net.root, net.root.identity(), Settings { allowances, ..settings() });
+    give(&carrier, &net.enrollments());
+    let news = [lost.enrollment(), net.revoke(&net.teams[0][4], &lost)];
+    meet(&net.device(&net.coordinators[0], &news), &carrier);
+    maintain(&carrier);
+    drop(carrier);
+
+    let cut_off = [net.depose(1), net.enroll_again(&net.teams[1][0], &lost, Role::Device).enrollment()];
+    let depot = net.device(&net.coordinators[0], &cut_off[..1 + usize::from(is_cut_off_in_snapshot)]);
+    let (carrier, third) = (provisioned(&net, platform(), &depot), net.device(&net.coordinators[1], &[]));
+    assert!(is_revoked(&carrier, &lost));
+    meet(&third, &carrier);
+    give(&third, &news[..1]);
+    assert!(is_revoked(&third, &lost), "it stayed behind");
+}
+
+#[test]
+#[should_panic(expected = "it stayed behind")] // Known issue: bug 4480.
+fn and_although_the_carrier_is_wiped_and_gets_that_enrollment_from_a_snapshot() {
+    assert_it_is_passed_on_after_a_wipe(true);
+}
+
+#[test]
+fn control_it_is_passed_on_after_a_snapshot_without_that_enrollment() {
+    assert_it_is_passed_on_after_a_wipe(false);
+}
+
+#[test]
+#[should_panic(expected = "the provisioned device has passed on")] // Known issue: bug 4481.
+fn what_a_refused_thief_has_planted_stays_quiet_in_a_snapshot() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let puppets = Vec::from_iter((0..300).map(|_| net.enroll(thief, Role::Device)));
+    let history = Vec::from_iter(puppets.iter().map(|it| it.enrollment()).chain([net.depose(0)]));
+    let junk = Vec::from_iter(puppets.iter().map(|it| net.revoke(thief, it)));
+    let [depot, third] = [21, 22].map(|team| net.device(&net.teams[team][4], &history[..300]));
+    [&depot, &third].into_iter().for_each(|it| give(it, &history[300..]));
+    meet(&net.device(thief, &junk), &depot);
+    for (name, carrier) in
+        [("depot", &depot), ("provisioned device", &provisioned(&net, net.platform(), &depot))]
+    {
+        meet(&third, carrier);
+        let got = puppets.iter().filter(|it| is_revoked(&third, it)).count();
+        assert!(got <= 64, "the {name} has passed on {got}");
+    }
 }
