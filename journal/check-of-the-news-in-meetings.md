@@ -14,4 +14,4 @@ The fix of [bug 3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.
 
 - `no_room/partial.rs` gives its depot the gate's allowances. The old depot had room, so its tests demanded bug 3320. The new ones assert the same, and `it_refuses_although_a_later_witness_has_room` covers what the old depot did. Accepted.
 - `datagrams.rs` only moved a body into a helper. Accepted.
-- The simulator's judges have to allow the two new refusals, but `checks/warnings.rs` is **not as strict** as they were. Its excuse outlasts later witnesses and restarts. After `Lacks` it covers any `not_agreed` about that team, although another witness's word stands, the roster has come or its signer has fallen. It excuses no wrong answer, but would miss a refusal that does not end.
+- The simulator's judges have to allow the two new refusals, but `checks/warnings.rs` is **not as strict** as they were. Its excuse outlasts later witnesses and restarts. After `Lacks` it covers any `not_agreed` about that team, although another witness's word stands, the roster has come or its signer has fallen. It excuses no wrong answer, but would miss a refusal that does not end. It has been [narrowed](check-of-the-seeds-fixes.md) since.

@@ -1,8 +1,9 @@
 //! What peers have said that they or the device lack, which is cause for two refusals.
 
 use meetsync::Staleness;
-use meetsync::fact::{Key, Scope};
+use meetsync::fact::{Fact, Key, Scope};
 use meetsync::meeting::wire::{Message, NewsMessage};
+use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
 use super::Question;
@@ -11,7 +12,7 @@ use super::Question;
 pub struct Warnings {
     /// A peer, and the first bytes of a key that it has called revoked.
     revoked: Vec<(Key, [u8; 8])>,
-    lacked: Vec<(Scope, u64)>,
+    lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
 }
 
 impl Warnings {
@@ -20,24 +21,42 @@ impl Warnings {
             Message::Revoked(names) | Message::News(NewsMessage::RevokedBelow(names)) => {
                 self.revoked.extend(names.0.iter().map(|name| (peer, *name)))
             }
-            Message::Lacks(rosters) => {
-                self.lacked.extend(rosters.0.iter().map(|(_, team, version, _)| (team.clone(), *version)))
-            }
+            Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
     }
 
-    /// Whether `why` names a key that a peer above it has called revoked, or a witness has lacked a later roster of the team.
     pub fn explain(&self, held: &Model, question: &Question, why: &Staleness) -> bool {
         let Staleness::NotAgreed { subtree } = why else { return false };
-        let is_called_revoked = |key: Key| {
-            let is_above = |peer: &Key| *peer != key && held.member_chains(key).any(|it| it.contains(peer));
-            self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && is_above(peer))
+        subtree.is_some_and(|key| self.call_revoked(held, question, key)) || self.lack_roster(held, question)
+    }
+
+    /// Whether a peer above `key` has called it revoked, on a live chain of the key that is asked about.
+    pub fn call_revoked(&self, held: &Model, question: &Question, key: Key) -> bool {
+        let Some(asked) = question.key() else { return false };
+        let has_called = |above: &[Key]| {
+            self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && above.contains(peer))
         };
-        let is_later = |(team, version): &(Scope, u64)| {
+        let mut chains = held.live_grants(asked).map(|grant| grant.chain_to(asked));
+        chains.any(|chain| chain.iter().position(|it| *it == key).is_some_and(|at| has_called(&chain[..at])))
+    }
+
+    /// Whether a witness has lacked a live roster that could decide, and that is not held either.
+    pub fn lack_roster(&self, held: &Model, question: &Question) -> bool {
+        self.lacked.iter().any(|(signer, team, version, hint)| {
+            let fits_hint = |members: &[Key]| {
+                let hash = blake3::hash(&Vec::from_iter(members.iter().flat_map(|key| key.0)));
+                hint.is_none_or(|hint| hash.as_bytes().starts_with(&hint))
+            };
+            let is_named = |fact: &Fact| {
+                fact.as_roster()
+                    .is_some_and(|it| it.team == *team && it.version == *version && fits_hint(&it.members))
+                    && held.chain(fact).eq(signer.iter().copied())
+            };
             question.team() == Some(team)
+                && held.none_revoked(signer)
                 && held.roster(team).is_none_or(|(in_force, _)| in_force <= *version)
-        };
-        subtree.is_some_and(is_called_revoked) || self.lacked.iter().any(is_later)
+                && !held.valid.values().any(is_named)
+        })
     }
 }

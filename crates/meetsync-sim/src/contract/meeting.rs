@@ -1,6 +1,6 @@
 //! Promises 2, 7, 9 and 11, for a meeting: what it may take, how long it may last, and what must have crossed.
 
-use std::cell::{Cell, LazyCell, RefCell};
+use std::cell::{Cell, LazyCell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use meetsync_testkit::Model;
 
 use super::fullness::{Level, set_allowance};
 use super::{Difference, FLOOD, Kept, Limit, Record, differences, live_chains, promise};
+use crate::checks::Warnings;
 
 /// Both are the judge's own figures, far beyond what a meeting over the slowest link needs.
 const LONGEST_MEETING: Duration = Duration::from_secs(3600);
@@ -22,6 +23,8 @@ const FLOOD_FROM_REFUSED: usize = 33;
 pub(super) struct Met {
     pub peer: Key,
     pub began: Duration,
+    pub last_call: Cell<Duration>,
+    pub warnings: RefCell<Warnings>,
     /// What the peer held then, and after its last call.
     pub peer_held: Rc<Model>,
     pub peer_holds: RefCell<Rc<Model>>,
@@ -61,6 +64,8 @@ impl Encounter {
             Rc::new(Met {
                 peer: peer.key(),
                 began: record.time.now(),
+                last_call: record.time.now().into(),
+                warnings: RefCell::default(),
                 peer_held: peer.held.clone(),
                 peer_holds: peer.held.clone().into(),
                 peer_rewrites: peer.rewrites,
@@ -90,6 +95,10 @@ impl Encounter {
         met.may_count.set(met.may_count.get() || !met.is_honest || peer.has_caught_up());
     }
 
+    pub fn warnings(&self, side: usize) -> RefMut<'_, Warnings> {
+        self.0[side].warnings.borrow_mut()
+    }
+
     /// A liar takes back some of what it has agreed on with `side`.
     pub fn recanted(&self, side: usize) {
         self.0[side].is_recanted.set(true);
@@ -100,6 +109,7 @@ impl Encounter {
         self.0[1 - side].peer_holds.replace(record.held.clone());
         let met = &self.0[side];
         self.0[1 - side].has_peer_had_trouble.set(record.may_doubt_a_key());
+        met.last_call.set(record.time.now());
         met.blames_disk.set(report.fault == Some(Fault::Disk));
         met.is_refused.set(report.outcome == Outcome::Refused);
         met.is_whole.set(

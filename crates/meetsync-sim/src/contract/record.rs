@@ -137,7 +137,6 @@ pub struct Record {
     /// What its peers have added to each subtree.
     pub(super) bytes_taken: BTreeMap<Vec<Key>, u64>,
     pub(super) given: HashMap<Question, Given>,
-    pub warnings: crate::checks::Warnings,
     pub(super) last_refusal: Option<(Option<Limit>, String)>,
     request: Option<Request>,
 }
@@ -184,7 +183,6 @@ impl Record {
             offers: Vec::new(),
             bytes_taken: BTreeMap::new(),
             given: HashMap::new(),
-            warnings: Default::default(),
             last_refusal: None,
             request: None,
         }

@@ -48,7 +48,8 @@ impl Record {
         self.recorder.count(what);
         self.has_doubted_its_past |= matches!(error, Error::Stale(Staleness::NotCaughtUp));
         self.last_refusal = Some((limit, format!("{question:?}: {error:?}")));
-        if matches!(error, Error::Stale(why) if self.warnings.explain(&self.held, question, why)) {
+        if matches!(error, Error::Stale(Staleness::NotAgreed { subtree }) if self.is_warned(question, *subtree))
+        {
             self.given.remove(question);
             return Ok(());
         }
@@ -84,6 +85,19 @@ impl Record {
         Ok(())
     }
 
+    /// A key that was called revoked is refused until a later meeting is whole. A witness that lacks a roster spoils only
+    /// that meeting. Neither counts beyond the period.
+    fn is_warned(&self, question: &Question, named: Option<Key>) -> bool {
+        let lacks = |met: &Rc<Met>| met.warnings.borrow().lack_roster(&self.held, question);
+        let calls_revoked = |met: &Rc<Met>| {
+            named.is_some_and(|key| met.warnings.borrow().call_revoked(&self.held, question, key))
+                && self.whole_meetings().all(|whole| whole.began <= met.last_call.get())
+        };
+        let is_recent = |met: &&Rc<Met>| self.time.now() <= met.last_call.get() + self.terms.period;
+        let mut recent = self.meetings.iter().filter(is_recent);
+        recent.any(|met| calls_revoked(met) || (lacks(met) && self.whole_meetings().all(lacks)))
+    }
+
     fn names_full_subtree(&self, error: &Error) -> bool {
         let (level, named) = match error {
             Error::Stale(Staleness::NoRoom { subtree: Some(key) }) => (Level::NearlyFull, Some(*key)),
@@ -109,7 +123,7 @@ impl Record {
 
     /// How the reason is counted, whether it can be true, and the limit under which it may outlast the faults.
     fn weigh(&self, why: &Staleness) -> (&'static str, bool, Option<Limit>) {
-        let may_lack_witness = !self.has_witness_for_everything();
+        let may_lack_witness = self.whole_meetings().next().is_none();
         let may_be_old = self.may_have_lost_past || self.has_booted || self.may_suspect_disk();
         let may_have_declined = self.may_suspect_disk() || self.may_have_lost_past || self.terms.is_strained;
         match why {
@@ -146,18 +160,16 @@ impl Record {
         }
     }
 
-    /// Whether its own report of a recent meeting says that it has compared everything with a witness that still stands.
-    fn has_witness_for_everything(&self) -> bool {
+    /// The recent meetings in which, by its own report, it has compared everything with a witness that still stands.
+    fn whole_meetings(&self) -> impl Iterator<Item = &Rc<Met>> {
         let stands = |met: &Rc<Met>| {
             met.is_whole.get()
                 && met.upsets == self.upsets
                 && self.time.now() - met.began < self.terms.period
                 && !self.may_have_fallen(met.peer)
         };
-        !self.terms.is_strained
-            && !self.is_cramped()
-            && !self.may_have_fallen(self.key())
-            && self.meetings.iter().any(stands)
+        let is_sound = !self.terms.is_strained && !self.is_cramped() && !self.may_have_fallen(self.key());
+        self.meetings.iter().filter(move |met| is_sound && stands(met))
     }
 
     /// Whether some chain of `key` is cut off.

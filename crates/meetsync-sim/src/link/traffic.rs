@@ -93,7 +93,7 @@ impl Link {
         }
         let (peer, node) = (self.contact(index).peer, &mut nodes[self.ends[index].node]);
         node.observer.warnings.hear(peer, message);
-        node.record.warnings.hear(peer, message);
+        self.encounter.warnings(index).hear(peer, message);
         let held = [1 - index, index].map(|end| nodes[self.ends[end].node].observer.model.clone());
         let end = &mut self.ends[index];
         if let Message::LeftOut(Omission::Changed, subtrees) = message {

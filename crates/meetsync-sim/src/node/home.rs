@@ -128,7 +128,11 @@ impl Node {
             let is_trusted =
                 |fact: &&&Fact| fact.revoked_key().is_some_and(|key| self.observer.model.is_trusted(key));
             let least = revocations.iter().filter(is_trusted).map(charge).min();
-            self.most_beyond_share += least.map_or(0, |least| too_much.div_ceil(least));
+            // An earlier flood counts only while it is out of force, and one that comes again only once.
+            let again = revocations.iter().filter_map(|it| it.revoked_key()).collect();
+            let earlier = (&self.beyond_share - &again).difference(&self.observer.model.revoked).count();
+            self.most_beyond_share =
+                self.most_beyond_share.min(earlier) + least.map_or(0, |least| too_much.div_ceil(least));
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
         }
     }
