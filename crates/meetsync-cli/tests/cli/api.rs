@@ -14,7 +14,8 @@ use crate::harness::*;
 fn http(device: &Device, method_and_target: &str, body: &str) -> (u16, Value) {
     let mut stream = device.folder().connect().unwrap();
     let headers = format!("Host: x\r\nConnection: close\r\nContent-Length: {}", body.len());
-    write!(stream, "{method_and_target} HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+    // In one write, since the daemon may refuse the head and hang up before a second.
+    stream.write_all(format!("{method_and_target} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     (
