@@ -175,7 +175,7 @@ mod tests {
     /// Three revocations, on a laptop's whole screen.
     #[test]
     fn uncropped_screenshots_are_read() {
-        for text in (0..6).map(|seed| noise(15, seed)) {
+        for text in (21..=26).map(|ids| noise(ids, 0)) {
             let drawn = Qr::of(&text).unwrap().0.render::<Luma<u8>>().module_dimensions(1, 1).build();
             let (mut screen, mut png) =
                 (GrayImage::from_pixel(1280, 720, Luma([240])), Cursor::new(Vec::new()));
