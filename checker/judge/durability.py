@@ -215,6 +215,9 @@ def check_notices(history, findings, run, debt):
 
 def names_a_fallen_guardian(call: Call) -> bool:
     guardians = call.args["consent"]["guardians"]["keys"] if call.op == "enrollments" else ()
+    if not call.run.listed_after(call.end):  # It died before it could show what it held.
+        catalog = call.run.catalog
+        return any(catalog.revocations.get(key) for guardian in guardians for lineage in catalog.lineages(guardian) for key in lineage)
     return any(call.run.most_trust(call.end).standing(key) in ("revoked", "cut_off") for key in guardians)
 
 

@@ -8,4 +8,4 @@ Nothing looked at a guardian's standing. The library now refuses such a guardian
 
 Test: `test_a_fallen_key_becomes_no_guardian`. Cost: an invitation is of no more use once one of its guardians has fallen. A sponsor that has compacted, or never held the cut-off enrollment, cannot tell that key from a newcomer's.
 
-The history checker's clients draw guardians at random, and its judge took every such refusal for a fault. It now accepts one if a guardian may be revoked or cut off on that device. `test_fallen_guardian.py` has that case and three just outside it.
+The history checker's clients draw guardians at random, and its judge took every such refusal for a fault. It now accepts one if a guardian may be revoked or cut off on that device, or anywhere if the device died before it could list its facts. `test_fallen_guardian.py` has that case and three just outside it.
