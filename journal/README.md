@@ -203,6 +203,12 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [witnesses-check](witnesses-check.md) | An independent check of the fixes about witnesses |
 | [disputed-members-checked](disputed-members-checked.md) | An independent check of disputed members, and of five changes to the tests |
 | [check-of-the-orphans-and-guardians-fixes](check-of-the-orphans-and-guardians-fixes.md) | An independent check of the fixes of bugs 763 and 4250 to 4269 |
+| [check-of-the-fixes-for-floods](check-of-the-fixes-for-floods.md) | An independent check of the fixes for floods |
+| [check-of-the-handover-and-config-fixes](check-of-the-handover-and-config-fixes.md) | A check of the fixes to handovers, earlier keys and a mistaken config |
+| [check-of-the-homes-label](check-of-the-homes-label.md) | An independent check of the home's label |
+| [check-of-the-news-in-meetings](check-of-the-news-in-meetings.md) | An independent check of the news in meetings |
+| [check-of-the-seeds-fixes](check-of-the-seeds-fixes.md) | A check of the fixes that the seeds led to, and of seven judges |
+| [store-fixes-checked](store-fixes-checked.md) | The fixes of the store's losses, checked |
 | [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
 | [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
 | [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
@@ -750,7 +756,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | fixed |
-| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | partly fixed |
+| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | fixed |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
 | [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
 | [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
@@ -773,7 +779,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2015](bugs/bug-2015-a-second-bundle-does-not-catch-up.md) | `import A B` does not catch up from B if A had a pending fact | fixed |
 | [2016](bugs/bug-2016-a-failed-snapshot-could-not-be-tried-again.md) | A snapshot that had failed could not be tried again | fixed |
 | [2021](bugs/bug-2021-a-wiped-app-gives-up-an-admins-key.md) | A wiped app that was handed over gave up a trusted key with no warning | fixed |
-| [2022](bugs/bug-2022-a-dropped-metered-call.md) | One dropped call on a metered link holds revocations back | partly fixed |
+| [2022](bugs/bug-2022-a-dropped-metered-call.md) | One dropped call on a metered link holds revocations back | fixed |
 | [2023](bugs/bug-2023-the-radio-names-an-unknown-enrollment.md) | The radio named an enrollment that the hearer lacked | fixed |
 | [2024](bugs/bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | fixed |
 | [2025](bugs/bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
@@ -973,7 +979,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4102](bugs/bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | open |
 | [4150](bugs/bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | partly fixed |
 | [4200](bugs/bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | partly fixed |
-| [4201](bugs/bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | fixed |
+| [4201](bugs/bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | open |
 | [4202](bugs/bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | open |
 | [4250](bugs/bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |
 | [4251](bugs/bug-4251-a-removal-hits-the-old-key.md) | `roster remove` by nickname took off only a rescued device's old key | fixed |
@@ -996,8 +1002,28 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4268](bugs/bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
 | [4269](bugs/bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
 | [4300](bugs/bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | partly fixed |
-| [4301](bugs/bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | fixed |
+| [4301](bugs/bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
 | [4302](bugs/bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | partly fixed |
 | [4303](bugs/bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bugs/bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
 | [4305](bugs/bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
+| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | open |
+| [4351](bugs/bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
+| [4352](bugs/bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | open |
+| [4353](bugs/bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | open |
+| [4370](bugs/bug-4370-a-dead-enrollment-keeps-a-revocation-quiet.md) | A cut-off enrollment keeps a revocation from being passed on | fixed |
+| [4371](bugs/bug-4371-a-session-calls-a-revoked-peer-admitted.md) | A session calls a revoked peer admitted | fixed |
+| [4372](bugs/bug-4372-a-long-survey-is-given-up.md) | A device that holds few facts gives up on its peer's long survey | open |
+| [4373](bugs/bug-4373-five-mistakes-of-the-simulator.md) | The simulator blames five sound devices | fixed |
+| [4400](bugs/bug-4400-a-restart-forgets-the-keys-called-revoked.md) | A restart gave the yes back to keys that their admin had called revoked | fixed |
+| [4401](bugs/bug-4401-a-silent-link-keeps-the-yes.md) | Keys that their admin had called revoked got a yes until a silent link timed out | fixed |
+| [4402](bugs/bug-4402-a-witness-lacks-a-second-list.md) | A witness vouched for a roster that it knew to be double-signed | fixed |
+| [4420](bugs/bug-4420-a-partial-device-denies-a-members-subkey.md) | A partial device denied a listed member's subkey | fixed |
+| [4421](bugs/bug-4421-a-whole-device-denies-a-members-subkey.md) | A whole device denies a listed member's subkey | open |
+| [4440](bugs/bug-4440-names-that-no-label-asks-for.md) | Nothing asked for the names behind a label | fixed |
+| [4441](bugs/bug-4441-a-record-added-again-hides-a-loss.md) | A stored record that was added again made up for a lost one | fixed |
+| [4442](bugs/bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved does not start | open |
+| [4460](bugs/bug-4460-a-lost-config-and-a-missing-card.md) | A device with a lost config began an empty second copy where its card had been | fixed |
+| [4461](bugs/bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | open |
+| [4480](bugs/bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | open |
+| [4481](bugs/bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | open |
