@@ -5,3 +5,4 @@ mod open_bugs;
 mod open_seeds;
 mod seeds;
 mod stalls;
+mod warnings;

@@ -107,6 +107,7 @@ impl AnswerContext<'_> {
             .or(self.awaited(|fact| Ok(!fact.is_outdated(&self.trust)?))?)
             .or(self.any_enrolled_since()?)
             .or(self.suspects.first().map(unconfirmed))
+            .or(self.any_warning_by_peer()?)
             .or(view.keep().map(|_| Staleness::NotKept)))
     }
 

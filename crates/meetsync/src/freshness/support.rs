@@ -64,11 +64,33 @@ impl AnswerContext<'_> {
     /// Takes `support` away if it is older than an admin's word that a key down to `grant` is revoked.
     fn unless_called_revoked(&self, grant: &Grant, support: Support) -> Support {
         let (index, subtree) = (support?, grant.subtree());
-        let is_later = |at: Duration| self.agreements.get(index).is_some_and(|oldest| oldest.as_of <= at);
-        match self.called_revoked.iter().find(|(called, at)| is_later(*at) && called.holds(&subtree)) {
-            Some((called, _)) => Err(Staleness::NotAgreed { subtree: called.last().copied() }),
+        match self.called_revoked_since(index).find(|called| called.holds(&subtree)) {
+            Some(called) => Err(Staleness::NotAgreed { subtree: called.last().copied() }),
             None => Ok(index),
         }
+    }
+
+    fn called_revoked_since(&self, index: usize) -> impl Iterator<Item = &Subtree> {
+        let is_later = move |at: Duration| self.agreements.get(index).is_some_and(|it| it.as_of <= at);
+        self.called_revoked.iter().filter(move |(_, at)| is_later(*at)).map(|(called, _)| called)
+    }
+
+    /// Why some answer is refused in spite of a complete meeting, for a key called revoked or a roster that its witness lacks.
+    pub(super) fn any_warning_by_peer(&self) -> Result<Option<Staleness>, NoAnswer> {
+        let Ok(index) = self.complete_agreement()? else { return Ok(None) };
+        for called in self.called_revoked_since(index) {
+            if self.trust.is_live(called)? {
+                return Ok(Some(Staleness::NotAgreed { subtree: called.last().copied() }));
+            }
+        }
+        for team in self.agreements[index].lacked_by_witness.iter().map(|it| &it.1).unique() {
+            if self.answers_for(team)
+                && let Err(why) = self.support_for_roster(team, self.trust.apparent_roster(team)?.as_ref())?
+            {
+                return Ok(Some(why));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn support_for_roster(

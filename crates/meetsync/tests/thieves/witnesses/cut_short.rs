@@ -96,11 +96,14 @@ fn a_thief_that_calls_keys_revoked_stops_a_yes_only_for_those_that_it_could_revo
         assert!(says_yes(&gate, &own[1]));
         tell(&own[0], &gate, vec![vec![message]]);
         assert_no_yes(&gate, &own[1]);
+        let why = meetsync::Staleness::NotAgreed { subtree: Some(own[1].key()) };
+        assert_eq!(gate.status().unwrap().partly_stale, Some(why));
         assert!(named[1..].iter().copied().chain(&own[2..]).all(|member| says_yes(&gate, member)));
         assert!(!gate.is_trusted(&meetsync::fact::Key([7; 32])).unwrap());
         net.clock.advance(std::time::Duration::from_secs(1));
         complete(&witness, &gate);
         assert!(says_yes(&gate, &own[1]));
+        assert_eq!(gate.status().unwrap().partly_stale, None);
     }
 }
 
@@ -128,4 +131,23 @@ fn no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_than_are_remembere
     facts.extend(stolen.iter().map(|tablet| net.revoke(admin, tablet)));
     net.meet_at(std::time::Duration::from_micros(250), [&device(&net, admin, &facts), &gate], 3.0, || false);
     stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
+}
+
+#[test]
+#[should_panic(expected = "a key that nobody named is refused")] // Known issue: bug 4521.
+fn a_failed_read_of_a_key_called_revoked_stops_no_other_yes_once_reads_work() {
+    let net = Network::new();
+    let (own, disk) = (&net.teams[0], std::sync::Arc::new(meetsync_testkit::disk::FaultyDisk::default()));
+    let (gate, witness) =
+        (net.device_on(disk.clone(), &net.teams[21][4], &[]), device(&net, &net.teams[22][4], &[]));
+    complete(&witness, &gate);
+    let names = std::iter::once(*own[1].key().0.first_chunk().unwrap()).collect();
+    let mut call = Call::new(&own[0], Side::Listener, &gate);
+    call.say(vec![Message::News(NewsMessage::RevokedBelow(names))]).listen();
+    gate.release_memory().unwrap();
+    disk.time_out(0, 1000);
+    call.session.finish();
+    disk.time_out(0, 0);
+    assert!(says_yes(&gate, &net.teams[3][1]));
+    assert!(says_yes(&gate, &own[2]), "a key that nobody named is refused");
 }

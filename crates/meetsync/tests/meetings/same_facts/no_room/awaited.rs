@@ -174,8 +174,11 @@ fn a_device_is_no_witness_for_a_team_whose_later_roster_it_awaits() {
         assert_eq!((gate.allows(&team[5].key(), &team[0].scope), gate.version(other)), (None, Some(0)));
         // It could be a liar, so it spoils only its own word.
         assert_eq!(earlier.version(&team[0].scope), Some(1));
+        let says_so = |node: &Node| node.status().unwrap().partly_stale.is_some();
+        assert!(says_so(&gate) && !says_so(&earlier));
         give(&gate, &removal);
         assert_eq!(gate.version(&team[0].scope), Some(2));
+        assert!(!says_so(&gate));
     }
 }
 
