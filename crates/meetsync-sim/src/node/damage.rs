@@ -16,7 +16,7 @@ use crate::world::Destroyed;
 impl Node {
     pub fn back_up(&mut self) {
         self.event("backup", "");
-        self.backups.push((self.disk.image(), self.observer.promised()));
+        self.backups.push((self.disk.image(), self.observer.promised_of_copy()));
         self.second_backup = self.second_disk.as_ref().map(FaultyDisk::image).unwrap_or_default();
     }
 
