@@ -1027,3 +1027,12 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4461](bugs/bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | open |
 | [4480](bugs/bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | open |
 | [4481](bugs/bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | open |
+| [4500](bugs/bug-4500-backup-of-half-a-store.md) | The simulator takes a backup of half a store for acknowledged | fixed |
+| [4501](bugs/bug-4501-only-the-name-of-a-notice.md) | A full disk keeps only the name of a notice, although the home has room | open |
+| [4502](bugs/bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needs its operator after harm to one disk | open |
+| [4503](bugs/bug-4503-meeting-stopped-by-a-cap.md) | A meeting that a cap stops leaves an unrelated enrollment behind | open |
+| [4504](bugs/bug-4504-answer-ends-as-unconfirmed.md) | A meeting with a further witness ends an answer | open |
+| [4520](bugs/bug-4520-the-status-hides-two-refusals.md) | The status hid two kinds of refusal | fixed |
+| [4521](bugs/bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | open |
+| [4522](bugs/bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | open |
+| [4523](bugs/bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | open |

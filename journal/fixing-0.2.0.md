@@ -25,15 +25,15 @@ Every group of fixes failed its first independent check, and every group of corr
 | a week's backlog, s | 11.0, 6.8, 7.5 | 8.8, 7.7, 6.9 |
 | an idle meeting of whole devices, bytes | 2,496 | 2,496 |
 
-## Since then
+## Up to `2d3048cc`
 
 | | bugs | fixed | partly | open |
 | --- | --- | --- | --- | --- |
 | newly numbered (from 3000) | 55 | 34 | 4 | 17 |
 
-Of the 132 known issues, 39 have left the list, although five of those leave a rest under a new number (3100, 3303, 3422 for two, 3442). Bug 178 left because it could not be brought about. The README lists 115, of which 26 have no marked test.
+Of the 132 known issues, 39 have left the list, although five of those leave a rest under a new number (3100, 3303, 3422 for two, 3442). Bug 178 left because it could not be brought about. The README then listed 115, of which 26 had no marked test.
 
-**Fixes bred 18 of the new bugs:** 3301, 3302, 3304, 3320, 3322, 3340, 3360 to 3362, 3380, 3381, 3400 to 3402, 3421, 3423, 3440 and 3441. Four are open: 3302, 3304, 3320 and 3402. The fix of 771 was undone.
+**Fixes bred 18 of the new bugs:** 3301, 3302, 3304, 3320, 3322, 3340, 3360 to 3362, 3380, 3381, 3400 to 3402, 3421, 3423, 3440 and 3441. Four were open then: 3302, 3304, 3320 and 3402. The fix of 771 was undone.
 Every group of fixes again failed its independent check. Most corrections were made by whoever checked, and have had no check of their own.
 
 ### What it cost
@@ -49,8 +49,40 @@ Every group of fixes again failed its independent check. Most corrections were m
 
 The refusals are from one run each of `meetsync-lab bench refusals --seed 1 --devices 80 --days 3 --systems android`, at `260534a6`. It has kills and boots, but no damage or full subtree, so it misses most of the refusals that the fixes add. Each bug's file names those.
 
+## Since then
+
+| | bugs | fixed | partly | open |
+| --- | --- | --- | --- | --- |
+| newly numbered (from 4000) | 66 | 35 | 8 | 23 |
+
+Of the 115 known issues, 22 have left the list: 8, 32, 590, 763, 992, 1581, 1740, 1750, 1900, 2022, 2304, 3000, 3152, 3303, 3304, 3305, 3385, 3400, 3402, 3420, 3422, 3460. Bugs 1750 and 2022 left after a new measurement, with no new code. Bug 3422 leaves a rest as 4350, and the files of 590, 763, 1581, 1740, 3000 and 3420 name narrow rests. The README lists 123, of which 16 have no marked test.
+
+**Fixes bred 11 of the new bugs,** or made them likely: 4050, 4351 to 4353, 4420, 4440 to 4442, 4460, 4520 and 4521. Four are open: 4352, 4353, 4442 and 4521. Whether they bred 4502, 4504, 4522 and 4523 is not known.
+The fixes of 3320 and 4201 bred wrong answers, and were undone. Most corrections were again made by whoever checked, and have had no check of their own.
+
+Of about 7,000 fresh seeds over all modes, 4 failed at `2d3048cc`. Of 13,800 at `123f97a4`, 15 did. Seven of those were bug 4520, and the others are 4500 to 4504 and 4521 to 4523.
+
+Three changes to tests were read by someone other than their authors, and accepted: seed 66 of `--at-home` as the marked test of bug 4000, the frozen bytes of `Lacks`, and what bug 4500's judge demands of a backup.
+
+Of the 43 scripts of the first checks, 40 pass at `cb54fea6`. Two show bug 2030. One uses `deputy accept --yes`, and passes with the changelog's upgrade step.
+
+### What it cost
+
+`5bb82a7d` and `cb54fea6` took turns as above. The last corrections were not measured, nor was the share of honest questions refused.
+
+| | 0.2.0 | with the fixes |
+| --- | --- | --- |
+| slowest 1% of revocations, round trips | 1.08, 1.02, 1.02 | 1.01, 1.04, **1.20** |
+| the same on a phone's flash | 1.21, 1.24, 1.18 | 1.21, **1.27, 1.25** |
+| a whole sync on flash, times the least possible | 1.42, 1.42, 1.42 | **1.49, 1.48, 1.48** |
+| processor time of the whole benchmark, s | 314, 322, 329 | **405, 385, 381** |
+| an idle meeting, bytes | 2,496 | 2,496 |
+
+A meeting that brings one roster writes 45 KB, where it wrote 0.4 KB, since the index is flushed (bug 371). That is the likeliest cause of the rise, but it was not measured by itself.
+
 ## Not done
 
 - No check in the project lets daemons dial by themselves.
 - The store's raw lookups are not private.
-- `scripts/check-promises` has not run whole, nor have 50,000 fresh seeds. Of 1,000 in each mode but `--resuming`, three failed (bug 3460).
+- 50,000 fresh seeds have not run.
+- `scripts/check-promises` fails. At `2d3048cc`, on a busy machine, five parts passed, `strict` failed only under limits, and `partial` and `bulletins` were not run. The five fleets failed by bugs 1770, 2604 and 4268, and `handovers` by bug 2603. `phones_full` also had a device that needed an operator, which was not traced.
