@@ -1036,3 +1036,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4521](bugs/bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | open |
 | [4522](bugs/bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | open |
 | [4523](bugs/bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | open |
+| [4524](bugs/bug-4524-one-violation-after-a-machine-rejoined.md) | The lab saw one violation on a machine that had rejoined | open |

@@ -53,11 +53,11 @@ The refusals are from one run each of `meetsync-lab bench refusals --seed 1 --de
 
 | | bugs | fixed | partly | open |
 | --- | --- | --- | --- | --- |
-| newly numbered (from 4000) | 66 | 35 | 8 | 23 |
+| newly numbered (from 4000) | 67 | 35 | 8 | 24 |
 
-Of the 115 known issues, 22 have left the list: 8, 32, 590, 763, 992, 1581, 1740, 1750, 1900, 2022, 2304, 3000, 3152, 3303, 3304, 3305, 3385, 3400, 3402, 3420, 3422, 3460. Bugs 1750 and 2022 left after a new measurement, with no new code. Bug 3422 leaves a rest as 4350, and the files of 590, 763, 1581, 1740, 3000 and 3420 name narrow rests. The README lists 123, of which 16 have no marked test.
+Of the 115 known issues, 22 have left the list: 8, 32, 590, 763, 992, 1581, 1740, 1750, 1900, 2022, 2304, 3000, 3152, 3303, 3304, 3305, 3385, 3400, 3402, 3420, 3422, 3460. Bugs 1750 and 2022 left after a new measurement, with no new code. Bug 3422 leaves a rest as 4350, and the files of 590, 763, 1581, 1740, 3000 and 3420 name narrow rests. The README lists 124, of which 17 have no marked test.
 
-**Fixes bred 11 of the new bugs,** or made them likely: 4050, 4351 to 4353, 4420, 4440 to 4442, 4460, 4520 and 4521. Four are open: 4352, 4353, 4442 and 4521. Whether they bred 4502, 4504, 4522 and 4523 is not known.
+**Fixes bred 11 of the new bugs,** or made them likely: 4050, 4351 to 4353, 4420, 4440 to 4442, 4460, 4520 and 4521. Four are open: 4352, 4353, 4442 and 4521. Whether they bred 4502, 4504, 4522, 4523 and 4524 is not known.
 The fixes of 3320 and 4201 bred wrong answers, and were undone. Most corrections were again made by whoever checked, and have had no check of their own.
 
 Of about 7,000 fresh seeds over all modes, 4 failed at `2d3048cc`. Of 13,800 at `123f97a4`, 15 did. Seven of those were bug 4520, and the others are 4500 to 4504 and 4521 to 4523.
@@ -75,7 +75,8 @@ Of the 43 scripts of the first checks, 40 pass at `cb54fea6`. Two show bug 2030.
 | slowest 1% of revocations, round trips | 1.08, 1.02, 1.02 | 1.01, 1.04, **1.20** |
 | the same on a phone's flash | 1.21, 1.24, 1.18 | 1.21, **1.27, 1.25** |
 | a whole sync on flash, times the least possible | 1.42, 1.42, 1.42 | **1.49, 1.48, 1.48** |
-| processor time of the whole benchmark, s | 314, 322, 329 | **405, 385, 381** |
+| a week's backlog, at `af85dd9b`, s | 7.0, 6.2, 6.1 | 6.2, 6.9, **7.5** |
+| processor time of the meetings' benchmark, s | 314, 322, 329 | **405, 385, 381** |
 | an idle meeting, bytes | 2,496 | 2,496 |
 
 A meeting that brings one roster writes 45 KB, where it wrote 0.4 KB, since the index is flushed (bug 371). That is the likeliest cause of the rise, but it was not measured by itself.
