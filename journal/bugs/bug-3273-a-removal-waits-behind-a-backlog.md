@@ -16,4 +16,4 @@ The daemon dials again in time, but only the two devices' own teams go first (`o
 
 **Cost.** An optional message, and no refusal. Up to 0.6 KB of names each way in a meeting with a backlog. A thief can have 72 short facts sent early, once to each peer.
 
-**What is left.** News that has 32 later facts of its kind behind it is part of the backlog. So is all news towards release 0.2.0, and after a restart all that is no longer replayed from the log. `so_do_more_than_are_named` is marked.
+**What is left.** News that has 32 later facts of its kind behind it is part of the backlog. So is all news towards release 0.2.0. A restart was [bug 4352](bug-4352-a-restart-puts-a-removal-behind-the-backlog.md). `so_do_more_than_are_named` is marked.

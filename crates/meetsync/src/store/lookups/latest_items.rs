@@ -1,11 +1,12 @@
 //! The latest items of the kinds that somebody waits for, which a meeting moves ahead of a backlog: rosters, the marks
 //! of subkeys, and the enrollments of admins and devices.
 //!
-//! It is kept in memory only. A start finds those again that it replays from the log.
+//! Each flush writes them to the manifest, and a start adds those that it replays from the log.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::store::address::{self, Tier};
 use crate::store::{View, in_fair_order};
@@ -16,7 +17,7 @@ const PLACES: [(usize, usize); 3] = [(16, 16), (16, 16), (8, 0)];
 const THINNED_AT: usize = 128;
 
 /// The addresses of each kind, oldest first.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::store) struct LatestItems([Arc<Vec<Arc<[u8]>>>; PLACES.len()]);
 
 impl LatestItems {
@@ -32,6 +33,11 @@ impl LatestItems {
         if items.len() >= THINNED_AT {
             *items = chosen(items, PLACES[kind]).cloned().collect();
         }
+    }
+
+    /// Only those that a meeting would name.
+    pub fn thinned(&self) -> Self {
+        Self(std::array::from_fn(|kind| Arc::new(chosen(&self.0[kind], PLACES[kind]).cloned().collect())))
     }
 }
 

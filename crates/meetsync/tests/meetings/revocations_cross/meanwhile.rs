@@ -155,7 +155,6 @@ fn assert_the_latest_roster_crosses_after_a_restart(before_it: fn(&Device)) {
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4352.
 fn the_latest_rosters_overtake_a_backlog_after_a_restart() {
     assert_the_latest_roster_crosses_after_a_restart(Device::prepare_to_stop);
 }
