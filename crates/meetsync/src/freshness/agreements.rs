@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::CalledRevoked;
 use crate::Caps;
 use crate::meeting::{Agreement, cap_spans};
 use crate::store::address::{self, Span, Spans, Tier, shifted};
@@ -33,8 +34,8 @@ pub(crate) struct Agreements {
     pub ended: Arc<Vec<u64>>,
     /// Whether a peer has refused this device since the start, for a fall that the facts bear out.
     pub was_refused: bool,
-    /// The subtrees of the keys that a peer above them has called revoked, each with the end of that meeting, latest first.
-    pub called_revoked: Arc<Vec<(Subtree, Duration)>>,
+    /// The keys that a peer above them has called revoked, each with the end of that meeting, latest first.
+    pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
 }
 
 impl Agreements {
@@ -116,9 +117,10 @@ impl Agreements {
     }
 
     /// Of too many, each subtree keeps a fair share.
-    pub fn note_called_revoked(&mut self, subtrees: Vec<Subtree>, now: Duration) {
-        let all = subtrees.into_iter().map(|it| (it, now)).chain(self.called_revoked.iter().cloned());
-        let mut all = in_fair_order(all.unique_by(|(it, _)| it.clone()).collect(), 1, |(it, _)| (it, 1));
+    pub fn note_called_revoked(&mut self, keys: Vec<CalledRevoked>, now: Duration) {
+        let all = keys.into_iter().map(|it| (it, now)).chain(self.called_revoked.iter().cloned());
+        let mut all =
+            in_fair_order(all.unique_by(|(it, _)| it.clone()).collect(), 1, |(it, _)| (it.subtree(), 1));
         all.truncate(MAX_CALLED_REVOKED);
         self.called_revoked = Arc::new(all);
     }

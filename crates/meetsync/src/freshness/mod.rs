@@ -11,6 +11,7 @@
 
 mod agreements;
 mod answers;
+mod called_revoked;
 mod condition;
 mod late_enrollments;
 mod news;
@@ -29,6 +30,7 @@ use crate::store::{StoreError, Subtree};
 use crate::trust::Trust;
 pub(crate) use agreements::Agreements;
 pub use answers::Answer;
+pub(crate) use called_revoked::CalledRevoked;
 pub(crate) use condition::Condition;
 pub use staleness::Staleness;
 
@@ -40,7 +42,7 @@ pub(crate) struct AnswerContext<'a> {
     /// The meetings whose agreements a refusal has ended.
     pub ended: Arc<Vec<u64>>,
     /// The keys that a peer above them has called revoked, and when.
-    pub called_revoked: Arc<Vec<(Subtree, Duration)>>,
+    pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
     pub now: Duration,
     /// The age of the latest agreement, whether or not its witness is still trusted.
     pub age: Duration,

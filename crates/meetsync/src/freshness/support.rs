@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{AnswerContext, NoAnswer, Staleness, Support};
+use super::{AnswerContext, CalledRevoked, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::ingest::Awaited;
 use crate::meeting::Agreement;
@@ -63,14 +63,14 @@ impl AnswerContext<'_> {
 
     /// Takes `support` away if it is older than an admin's word that a key down to `grant` is revoked.
     fn unless_called_revoked(&self, grant: &Grant, support: Support) -> Support {
-        let (index, subtree) = (support?, grant.subtree());
-        match self.called_revoked_since(index).find(|called| called.holds(&subtree)) {
-            Some(called) => Err(Staleness::NotAgreed { subtree: called.last().copied() }),
+        let index = support?;
+        match self.called_revoked_since(index).find_map(|called| called.key_on(grant)) {
+            subtree @ Some(_) => Err(Staleness::NotAgreed { subtree }),
             None => Ok(index),
         }
     }
 
-    fn called_revoked_since(&self, index: usize) -> impl Iterator<Item = &Subtree> {
+    fn called_revoked_since(&self, index: usize) -> impl Iterator<Item = &CalledRevoked> {
         let is_later = move |at: Duration| self.agreements.get(index).is_some_and(|it| it.as_of <= at);
         self.called_revoked.iter().filter(move |(_, at)| is_later(*at)).map(|(called, _)| called)
     }
@@ -79,8 +79,8 @@ impl AnswerContext<'_> {
     pub(super) fn any_warning_by_peer(&self) -> Result<Option<Staleness>, NoAnswer> {
         let Ok(index) = self.complete_agreement()? else { return Ok(None) };
         for called in self.called_revoked_since(index) {
-            if self.trust.is_live(called)? {
-                return Ok(Some(Staleness::NotAgreed { subtree: called.last().copied() }));
+            if let subtree @ Some(_) = called.live_key(&self.trust)? {
+                return Ok(Some(Staleness::NotAgreed { subtree }));
             }
         }
         for team in self.agreements[index].lacked_by_witness.iter().map(|it| &it.1).unique() {

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::device::{Device, Error};
+use crate::freshness::CalledRevoked;
 use crate::ingest::{Ledger, Note, Stamp};
 use crate::meeting::Agreement;
 use crate::platform::Platform;
-use crate::store::Subtree;
 
 /// What the last run has left.
 pub(in crate::device) struct LeftNote {
     stamp: Stamp,
     agreements: Vec<Agreement>,
-    called_revoked: Vec<(Subtree, Duration)>,
+    called_revoked: Vec<(CalledRevoked, Duration)>,
     /// As this start has found them, before it renewed them.
     seals: [Vec<u8>; 2],
 }
@@ -129,8 +129,8 @@ impl Device {
             }
         }
         let mut called_revoked = Vec::new();
-        for called @ (subtree, at) in context.called_revoked.iter() {
-            if noted.iter().any(|it| it.as_of <= *at) && context.trust.is_live(subtree)? {
+        for called @ (key, at) in context.called_revoked.iter() {
+            if noted.iter().any(|it| it.as_of <= *at) && key.live_key(&context.trust)?.is_some() {
                 called_revoked.push(called);
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::device::{Device, Error};
-use crate::fact::Role;
+use crate::freshness::CalledRevoked;
 use crate::meeting::{Agreement, OwnChains};
 use crate::store::Subtree;
 
@@ -31,25 +31,15 @@ impl Device {
     }
 
     /// No agreement so far gives a yes for the admins and devices that a peer has called revoked, in a meeting that has not
-    /// brought their revocations. Only those below it count: its thief could as well revoke them.
+    /// brought their revocations.
     pub(super) fn note_called_revoked(&self, peer: &Subtree, names: &[[u8; 8]]) {
-        let below = |name| -> Result<Vec<Subtree>, Error> {
-            let trust = self.trust()?;
-            let grants = match trust.view().key_with_prefix(name)? {
-                Some(key) if !trust.is_revoked(&key)? => trust.live_grants(&key)?,
-                _ => Vec::new(),
-            };
-            let members = grants.into_iter().filter(|it| it.role != Role::Subkey);
-            Ok(members
-                .filter(|it| peer.last().is_some_and(|key| it.chain.contains(key)))
-                .map(|it| it.subtree())
-                .collect())
+        let look_up = |name: &[u8; 8]| {
+            let known = self.trust().ok().and_then(|trust| CalledRevoked::look_up(&trust, peer, name).ok());
+            known.unwrap_or_else(|| vec![CalledRevoked::Unread { peer: peer.clone(), name: *name }])
         };
-        // After a failed read it cannot tell which key is meant.
-        let subtrees =
-            Vec::from_iter(names.iter().flat_map(|it| below(it).unwrap_or_else(|_| vec![peer.clone()])));
-        if !subtrees.is_empty() {
-            self.0.agreements.lock().note_called_revoked(subtrees, self.clock().uptime());
+        let keys = Vec::from_iter(names.iter().flat_map(look_up));
+        if !keys.is_empty() {
+            self.0.agreements.lock().note_called_revoked(keys, self.clock().uptime());
         }
     }
 

@@ -134,7 +134,6 @@ fn no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_than_are_remembere
 }
 
 #[test]
-#[should_panic(expected = "a key that nobody named is refused")] // Known issue: bug 4521.
 fn a_failed_read_of_a_key_called_revoked_stops_no_other_yes_once_reads_work() {
     let net = Network::new();
     let (own, disk) = (&net.teams[0], std::sync::Arc::new(meetsync_testkit::disk::FaultyDisk::default()));
