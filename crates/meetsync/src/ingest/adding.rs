@@ -23,11 +23,14 @@ pub struct CheckedFacts {
     store: u64,
     /// The revocations and notices that another store had flagged as those of members.
     of_members: HashSet<FactId>,
+    /// The places in `facts` of the revocations that it had stored as quiet. A later record may list the same one.
+    quiet: HashSet<usize>,
 }
 
 impl CheckedFacts {
     pub(crate) fn merge(mut self, later: Self) -> Self {
         (self.store, self.are_of_snapshot) = (later.store, later.are_of_snapshot);
+        self.quiet.extend(later.quiet.iter().map(|place| self.facts.len() + place));
         self.facts.extend(later.facts);
         self.of_members.extend(later.of_members);
         self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
@@ -58,7 +61,14 @@ impl Ledger {
     pub(crate) fn check_records(&self, records: &[Record]) -> CheckedFacts {
         let facts = records.iter().map(|record| record.fact.clone()).collect_vec();
         let of_members = records.iter().filter(|record| record.is_of_member).map(|record| record.fact.id());
-        CheckedFacts { of_members: of_members.collect(), are_of_snapshot: true, ..self.check_share(&facts) }
+        let quiet =
+            records.iter().positions(|record| record.pending && record.fact.via().is_none()).collect();
+        CheckedFacts {
+            quiet,
+            of_members: of_members.collect(),
+            are_of_snapshot: true,
+            ..self.check_share(&facts)
+        }
     }
 
     fn check_share(&self, facts: &[Fact]) -> CheckedFacts {
@@ -120,7 +130,7 @@ impl Ledger {
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
-        let CheckedFacts { facts: checked, prefetch, of_members, are_of_snapshot, .. } = checked;
+        let CheckedFacts { facts: checked, prefetch, of_members, quiet, are_of_snapshot, .. } = checked;
         let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
         commit_builder.of_members = of_members.clone();
         if !are_of_snapshot && self.store().keep().is_some() {
@@ -137,7 +147,9 @@ impl Ledger {
             false => self.check_held_twice(&commit_builder.transaction, checked.iter().flatten()),
         };
         let mut intakes = Vec::with_capacity(checked.len());
-        for fact in checked {
+        for (place, fact) in checked.iter().enumerate() {
+            commit_builder.quiet.clear();
+            commit_builder.quiet.extend(fact.iter().filter(|_| quiet.contains(&place)).map(|fact| fact.id()));
             intakes.push(match fact {
                 Ok(fact) => commit_builder.admit_or_park(fact, FactSource::Operator)?,
                 Err(refusal) => Intake::Refused(refusal.clone()),

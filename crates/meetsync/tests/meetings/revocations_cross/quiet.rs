@@ -48,7 +48,7 @@ fn provisioned(net: &Network, platform: Platform, from: &Device) -> Device {
     device
 }
 
-fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool) {
+fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool, has_revoked_itself: bool) {
     let (net, second_disk) = (Network::new(), Arc::new(MemoryDisk::default()));
     let platform = || Platform { second_disk: Some(second_disk.clone()), ..net.platform() };
     let lost = net.enroll(&net.teams[0][4], Role::Subkey);
@@ -56,7 +56,8 @@ fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool) {
     let carrier =
         open_caught_up(platform(), &net.root, net.root.identity(), Settings { allowances, ..settings() });
     give(&carrier, &net.enrollments());
-    let news = [lost.enrollment(), net.revoke(&net.teams[0][4], &lost)];
+    let revoker = if has_revoked_itself { &lost } else { &net.teams[0][4] };
+    let news = [lost.enrollment(), net.revoke(revoker, &lost)];
     meet(&net.device(&net.coordinators[0], &news), &carrier);
     maintain(&carrier);
     drop(carrier);
@@ -71,18 +72,23 @@ fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool) {
 }
 
 #[test]
-#[should_panic(expected = "it stayed behind")] // Known issue: bug 4480.
 fn and_although_the_carrier_is_wiped_and_gets_that_enrollment_from_a_snapshot() {
-    assert_it_is_passed_on_after_a_wipe(true);
+    assert_it_is_passed_on_after_a_wipe(true, false);
+}
+
+#[test]
+#[should_panic(expected = "it stayed behind")] // Known issue: bug 4480.
+fn even_if_the_key_has_revoked_itself() {
+    assert_it_is_passed_on_after_a_wipe(true, true);
 }
 
 #[test]
 fn control_it_is_passed_on_after_a_snapshot_without_that_enrollment() {
-    assert_it_is_passed_on_after_a_wipe(false);
+    assert_it_is_passed_on_after_a_wipe(false, false);
+    assert_it_is_passed_on_after_a_wipe(false, true);
 }
 
 #[test]
-#[should_panic(expected = "the provisioned device has passed on")] // Known issue: bug 4481.
 fn what_a_refused_thief_has_planted_stays_quiet_in_a_snapshot() {
     let net = Network::new();
     let thief = &net.teams[0][0];
