@@ -150,3 +150,25 @@ fn a_failed_read_of_a_key_called_revoked_stops_no_other_yes_once_reads_work() {
     assert!(says_yes(&gate, &net.teams[3][1]));
     assert!(says_yes(&gate, &own[2]), "a key that nobody named is refused");
 }
+
+#[test]
+fn but_that_key_gets_none() {
+    let net = Network::new();
+    let (own, disk) = (&net.teams[0], std::sync::Arc::new(meetsync_testkit::disk::FaultyDisk::default()));
+    let gate = net.device_on(disk.clone(), &net.teams[21][4], &[]);
+    let named = [&own[1], &net.teams[3][1], &net.root];
+    let names = named.iter().map(|member| *member.key().0.first_chunk().unwrap()).collect();
+    let mut call = Call::new(&own[0], Side::Listener, &gate);
+    call.say([Message::News(NewsMessage::RevokedBelow(names))]).listen();
+    // Only what is noted as the call ends counts against this agreement.
+    net.clock.advance(std::time::Duration::from_secs(1));
+    complete(&device(&net, &net.teams[22][4], &[]), &gate);
+    gate.release_memory().unwrap();
+    disk.time_out(0, 1000);
+    call.session.finish();
+    disk.time_out(0, 0);
+    assert_no_yes(&gate, &own[1]);
+    assert!(named[1..].iter().all(|member| says_yes(&gate, member)));
+    let why = meetsync::Staleness::NotAgreed { subtree: Some(own[1].key()) };
+    assert_eq!(gate.status().unwrap().partly_stale, Some(why));
+}
