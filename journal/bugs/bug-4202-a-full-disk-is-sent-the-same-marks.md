@@ -1,11 +1,17 @@
 # Bug 4202: a full disk is sent the same revoked subkeys in every meeting
 
-**Found by** an independent check of the core. **Open.** Release 0.2.0 has it too.
+**Found by** an independent check of the core. **Fixed,** but for the wasted bytes. Release 0.2.0 has it too.
 
 3,000 tablets had each replaced three subkeys, and a gate's disk was full. The root also held the revocations of 15 subkeys that the gate trusted. After 15 meetings of 3 s it still said `trusted` for 5 to 10, with no progress. With room, all had crossed after 8. Uncut, each meeting moved 2.5 to 3.9 MB again.
 
-**Cause.** `Outbox::take` sends every mark to a full disk. The peer declines the enrollment, so it never gets the mark, and the next meeting begins with the same ones. The marks of keys that it trusts have no precedence.
+**Cause.** `Outbox::take` sends every mark to a full disk. The peer declines the enrollment, so it never gets the mark, and the next meeting begins with the same ones. The marks of keys that it trusts had no precedence.
 
-**No fix was tried,** for want of time. To try: treat a full disk like a full subtree, so that it surveys its trusted keys from where it stopped, and is sent only samples of the other marks. Merely to send no enrollment along would shorten each meeting, but they would still all begin alike.
+**Fix.** Once a full disk has declined 64 revocations in a meeting, it surveys its trusted keys in all that is not agreed, from where it last stopped with that peer (`meeting/leftovers/full_disk.rs`). The answers overtake the other marks. It needs no new message, so a carrier of 0.2.0 answers too.
 
-The marked test is `and_also_to_a_full_one` in `meetings/same_facts/no_room/resent.rs`.
+**Weighed.** Sending only samples, as to a full subtree, would save the bytes. But a full disk keeps those revocations while it has room for them, and they would stay behind. A survey that every meeting had to finish would cost a full device 8 bytes for each trusted key in the network, each time.
+
+**Test.** `and_also_to_a_full_one` in `meetings/same_facts/no_room/resent.rs`.
+
+**Cost.** Up to 16 names, or 128 bytes, and their reads, for each declined revocation. That ends after one pass. No refusal.
+
+**Left.** The other marks still cross again in every meeting until the disk has room. A restart forgets the place, and the survey then begins at a random one.

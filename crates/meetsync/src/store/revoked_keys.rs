@@ -77,6 +77,20 @@ impl View {
         Ok(())
     }
 
+    /// The keys that joined the queue last, and have no live enrollment.
+    pub(crate) fn latest_unmarked(&self, most: u64) -> Result<Vec<Key>> {
+        let (queue, mut keys) = (&self.revoked.unmarked, Vec::new());
+        let first = queue.end.saturating_sub(most).max(queue.start);
+        for at in self.unmarked_from(first, queue.end.saturating_sub(first))? {
+            if let Some(key) = self.read(at)?.fact.subject()
+                && !self.is_enrolled(&key)?
+            {
+                keys.push(key);
+            }
+        }
+        Ok(keys)
+    }
+
     fn unmarked_from(&self, number: u64, count: u64) -> Result<Vec<Position>> {
         let mut scan = self.index.scan(&schema::unmarked())?;
         scan.skip_to(&schema::unmarked().with(number))?;

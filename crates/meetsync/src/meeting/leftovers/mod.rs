@@ -4,12 +4,14 @@
 //! | --- | --- |
 //! | in a subtree that is too large to finish | `probe` |
 //! | in a subtree that is left out | `survey` |
+//! | that a full disk trusts, behind others that it declines | `full_disk` |
 //! | in a full subtree, of which the peer has yet to hear | `left_behind`, `mark_search` |
 //! | with no live enrollment, which is in no sum | `orphans` |
 //!
-//! `probing` runs the first two, and `accounts` the third.
+//! `probing` runs the first three, and `accounts` the fourth.
 
 pub(super) mod accounts;
+mod full_disk;
 pub(super) mod left_behind;
 pub(super) mod mark_search;
 pub(super) mod orphan_inquiry;

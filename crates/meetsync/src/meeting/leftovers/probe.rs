@@ -9,7 +9,8 @@ use std::collections::{BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use crate::Caps;
-use crate::fact::Role;
+use crate::fact::{Key, Role};
+use crate::meeting::Host;
 use crate::meeting::codec::ShortId;
 use crate::meeting::limits::PROBES_PER_SPONSOR;
 use crate::store::{EnrollmentFilter, Item, Record, Result, Subtree, View, busiest_subtree};
@@ -173,6 +174,19 @@ fn is_of_member(enrollment: &Record) -> bool {
     enrollment.fact.as_enrollment().is_some_and(|enrollment| enrollment.role != Role::Subkey)
 }
 
+/// The keys to ask for, of those that the peer has `named` as revoked.
+pub fn trusted_among(host: &Host, named: &[ShortId]) -> Result<Vec<Key>> {
+    let (trust, mut trusted) = (host.ledger.trust()?, Vec::new());
+    for short in named {
+        if let Some(key) = trust.view().key_with_prefix(short)?
+            && trust.looks_trusted(&key)?
+        {
+            trusted.push(key);
+        }
+    }
+    Ok(trusted)
+}
+
 /// What to send for a probed key prefix: for each revoked key that has it, the first mark, or else the
 /// revocation.
 pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
@@ -193,7 +207,6 @@ fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fact::Key;
 
     #[test]
     fn only_so_many_walks_are_kept_and_each_is_counted() {

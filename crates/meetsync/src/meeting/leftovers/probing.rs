@@ -1,7 +1,8 @@
 //! Decides which trusted keys the peer is asked about next: first the probes, and then the survey of what those skipped.
 
+use super::full_disk::FullDiskSurvey;
 use super::probe::Probes;
-use super::survey::Survey;
+use super::survey::{Purpose, Survey};
 use crate::Caps;
 use crate::meeting::codec::ShortId;
 use crate::meeting::limits::FACT_BYTES_PER_PROBE_BYTE;
@@ -15,6 +16,7 @@ pub struct Probing {
     side: Side,
     probes: Probes,
     survey: Survey,
+    pub full_disk: FullDiskSurvey,
     /// The bytes of the keys that either side has asked about where a subtree is left out.
     surveyed_bytes: u64,
     asked_instead: usize,
@@ -44,7 +46,8 @@ impl Probing {
         Self {
             side: *side,
             probes: Probes::new(salt, caps),
-            survey: Survey::new(peer, salt),
+            survey: Survey::new(peer, Purpose::LeftOut, salt),
+            full_disk: FullDiskSurvey::new(peer, salt),
             surveyed_bytes: 0,
             asked_instead: 0,
         }
@@ -95,6 +98,11 @@ impl Probing {
         Ok(Probed::Ask(keys))
     }
 
+    pub fn next_of_full_disk(&mut self, context: &ProbingContext) -> Result<Probed> {
+        let keys = self.full_disk.next(context)?;
+        Ok(if keys.is_empty() { Probed::NotDue } else { Probed::Ask(keys) })
+    }
+
     /// The survey begins once the leader has asked about all else.
     pub fn next_of_survey(&mut self, context: &ProbingContext) -> Result<Probed> {
         let ProbingContext { host, progress, outbox, received_bytes, has_stopped_asking } = *context;
@@ -141,7 +149,7 @@ impl Probing {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.probes.memory_bytes() + self.survey.memory_bytes()
+        self.probes.memory_bytes() + self.survey.memory_bytes() + self.full_disk.memory_bytes()
     }
 
     /// Counts `keys` as progress, until `most` have been counted in all.

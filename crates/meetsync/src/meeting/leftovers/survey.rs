@@ -18,10 +18,17 @@ use crate::store::{Result, Subtree, View};
 
 /// Where the surveys with the latest peers have got to.
 #[derive(Default)]
-pub struct SurveyPlaces(Mutex<VecDeque<(Key, Address)>>);
+pub struct SurveyPlaces(Mutex<VecDeque<((Key, Purpose), Address)>>);
+
+/// A meeting can have a survey for each, and each has its own place.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    LeftOut,
+    FullDisk,
+}
 
 pub struct Survey {
-    peer: Option<Key>,
+    peer: Option<(Key, Purpose)>,
     seed: u64,
     /// The spans with the enrollments of the subtrees that are probed, and what is left of them.
     spans: Spans,
@@ -36,11 +43,11 @@ pub struct Survey {
 }
 
 impl SurveyPlaces {
-    fn get(&self, peer: &Key) -> Option<Address> {
+    fn get(&self, peer: &(Key, Purpose)) -> Option<Address> {
         self.0.lock().iter().find(|(key, _)| key == peer).map(|(_, place)| place.clone())
     }
 
-    fn set(&self, peer: Key, place: Address, most: usize) {
+    fn set(&self, peer: (Key, Purpose), place: Address, most: usize) {
         let mut places = self.0.lock();
         places.retain(|(key, _)| *key != peer);
         places.truncate(most - 1);
@@ -49,9 +56,10 @@ impl SurveyPlaces {
 }
 
 impl Survey {
-    pub fn new(peer: &Subtree, salt: &[u8; 32]) -> Self {
+    pub fn new(peer: &Subtree, purpose: Purpose, salt: &[u8; 32]) -> Self {
         let (seed, (spans, left, asked)) = (u64::from_le_bytes(prefix(salt)), Default::default());
-        Self { peer: peer.last().copied(), seed, spans, left, place: None, asked, received: 0, unsure: 0 }
+        let peer = peer.last().map(|key| (*key, purpose));
+        Self { peer, seed, spans, left, place: None, asked, received: 0, unsure: 0 }
     }
 
     pub fn add(&mut self, subtree: &Subtree) {
@@ -143,7 +151,12 @@ impl Survey {
         Ok(self.unasked(&keys))
     }
 
-    fn take_keys(&mut self, view: &View, places: &SurveyPlaces, mut steps: usize) -> Result<Vec<ShortId>> {
+    pub fn take_keys(
+        &mut self,
+        view: &View,
+        places: &SurveyPlaces,
+        mut steps: usize,
+    ) -> Result<Vec<ShortId>> {
         let mut place = match self.place.take().or_else(|| places.get(&self.peer?)) {
             Some(place) => place,
             None => self.salted_place(view)?,

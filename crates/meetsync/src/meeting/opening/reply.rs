@@ -12,6 +12,7 @@ use super::crowds::{self, Apart};
 use super::eager::{self, Announced};
 use crate::fact::Key;
 use crate::meeting::codec::{ShortId, short};
+use crate::meeting::leftovers::probe::trusted_among;
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
 };
@@ -224,14 +225,7 @@ impl Replier {
         if std::mem::replace(&mut self.has_heard_names, true) {
             return Err(Failure::OUT_OF_TURN);
         }
-        let (trust, mut trusted, mut reply) = (host.ledger.trust()?, Vec::new(), Reply::default());
-        for short in named {
-            if let Some(key) = trust.view().key_with_prefix(short)?
-                && trust.looks_trusted(&key)?
-            {
-                trusted.push(key);
-            }
-        }
+        let (trusted, mut reply) = (trusted_among(host, named)?, Reply::default());
         self.awaits_answers = !trusted.is_empty();
         if let Some((openings, recent)) = self.postponed.take() {
             let view = host.view()?;

@@ -202,13 +202,22 @@ fn assert_subkeys_overtake(honest: usize, junk: usize) {
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4102.
 fn revocations_overtake_a_backlog_although_their_carrier_lacks_the_enrollments() {
+    assert_orphans_overtake(5);
+}
+
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4102.
+fn so_do_more_orphans_than_are_named() {
+    assert_orphans_overtake(40);
+}
+
+fn assert_orphans_overtake(count: usize) {
     let net = Network::new();
     let (enrollments, revocations) = lost_devices(&net, 2, 4000);
     let (gate, driver) = net.pair(&[]);
     give(&gate, &enrollments);
-    give(&driver, &revocations[2000..2005]);
+    give(&driver, &revocations[2000..2000 + count]);
     net.meet(&driver, &gate, 2.0);
-    assert_eq!(count_held(&gate, &revocations), 5, "they wait behind the backlog");
+    assert_eq!(count_held(&gate, &revocations), count, "they wait behind the backlog");
 }

@@ -35,6 +35,7 @@ fn so_are_the_names_of_the_latest_items() {
     for (message, bytes) in [
         (NewsMessage::Names(items()), b"\x49\x00\x01one item"),
         (NewsMessage::RevokedBelow(items()), b"\x49\x02\x01one item"),
+        (NewsMessage::Orphans(items()), b"\x49\x03\x01one item"),
         (NewsMessage::Want(items()), b"\x49\x01\x01one item"),
     ] {
         assert_eq!(Message::News(message).to_bytes().unwrap(), bytes);

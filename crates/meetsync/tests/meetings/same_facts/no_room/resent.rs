@@ -32,7 +32,6 @@ fn control_short_meetings_bring_the_revocations_of_trusted_keys_to_a_disk_with_r
 }
 
 #[test]
-#[should_panic(expected = "some never cross")] // Known issue: bug 4202.
 fn and_also_to_a_full_one() {
     assert_short_meetings_bring_those_that_it_trusts(true);
 }
