@@ -227,6 +227,9 @@ fn play_part(scenario: &Path, options: &Options, start: Option<u64>) -> Result<E
     }
     part.play(start, &mut |_| {})?;
     let records = MachineHistory::read(&options.out)?.records;
+    for record in &records {
+        record.violations.iter().for_each(|what| println!("line {}: {what}", record.line));
+    }
     let violations: usize = records.iter().map(|record| record.violations.len()).sum();
     println!("played to the end, and saw {violations} violations");
     Ok(ExitCode::from(u8::from(violations > 0)))
