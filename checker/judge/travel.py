@@ -6,7 +6,7 @@ from itertools import pairwise
 from operator import or_
 
 from .durability import is_cut_short
-from .history import DAMAGE, Run
+from .history import DAMAGE, History, Holding, Run
 
 TAKEN, SENT = "only accepted facts are taken", "only accepted facts are sent"
 ALLOWANCE = "a subtree adds no more than its allowance"
@@ -161,8 +161,16 @@ def may_be_announced(history, run, id, earlier, later):
                for peer, start, end in run.refused_meetings)
 
 
+def may_be_heard(history: History, run: Run, id: str, earlier: Holding, later: Holding) -> bool:
+    """A datagram brings the revocation of a key that is enrolled but cut off, if its signer is trusted."""
+    key = history.catalog.revoked_by[id]
+    calls = (call for call in run.all_calls if call.op == "hears" and call.args["key"] == key and call.start <= later.time and earlier.time <= call.end)
+    return bool(history.items.enrollments[key] & later.mask) and any(
+        (not call.body or call.body["result"] == "revoked") and not run.least_trust(call.start).finished(history.catalog.views[id]["author"]) for call in calls)
+
+
 def check_orphans(history, findings, run, earlier, later, orphans):
-    """The revocation of a key with no live enrollment comes only in a full meeting.
+    """The revocation of a key with no live enrollment comes only in a full meeting, or in a datagram.
     If no enrollment of its key is held, it needs room. If one is, or one of a signer that has fallen, a refused peer may hand it over too."""
     if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
         def is_by_fallen(id):
@@ -170,9 +178,10 @@ def check_orphans(history, findings, run, earlier, later, orphans):
             state = history.items.of(run, later)
             return history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask & (state.cut_off | state.ended)
         orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask and not is_by_fallen(id)]
+    unheard = [id for id in orphans if not may_be_heard(history, run, id, earlier, later)]
     may_swap = any(visit.start <= later.time and earlier.time <= visit.end for visit in run.contacts)
     findings.count("orphans taken from peers", len(orphans))
-    findings.require(may_swap or not orphans, TAKEN, run, f"took {orphans[:3]} from a peer, though their keys had no live enrollment")
+    findings.require(may_swap or not unheard, TAKEN, run, f"took {unheard[:3]} from a peer, though their keys had no live enrollment")
     enrollments, mask = history.catalog.enrollments, history.numbering.mask
     unpaid = (id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask)
     for signer, count in Counter(history.views[id]["author"] for id in unpaid if id in history.views).items():
