@@ -1,7 +1,9 @@
 # Bug 4524: the lab saw one violation on a machine that had rejoined
 
-**Found by** CI at `9ac52794`, on a busy machine. **Open,** and not traced.
+**Found by** CI at `9ac52794`, on a busy machine. **Fixed.** It was the lab's own mistake.
 
-`a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody` failed once: the machine that was killed and started again "saw 1 violations". `fleet play` prints only the count, and the test deletes its folder, so nobody knows which. It may be a lost fact, a wrong answer, a failed request or the lab's own mistake.
+`a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody` failed once, and `fleet play` printed only a count. Sixty repeats passed. Once it printed each violation, 6 of 42 runs on a busy disk failed, all with "died unprovoked".
 
-The same steps with the same programs then passed 60 of 60 times, at loads of up to ten times the cores. So there is no marked test. The next step is to have `fleet play` print each violation.
+A killed lab's watchdog ends its nodes only afterwards. The lab that rejoined could start a node while the former process still had the folder, and `serve` rightly refused with `in_use`.
+
+A machine that rejoins now waits until its nodes' folders are free. Test: `a_machine_waits_for_the_last_processes_of_its_former_life`, which failed before. The fleet's test is unchanged. It costs the product nothing.

@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meetsync_admin::Audit;
 use meetsync_cli::api::Ready;
-use meetsync_cli::{Client, DeviceFolder};
+use meetsync_cli::{Client, DeviceFolder, FolderError};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
@@ -79,6 +79,16 @@ impl Daemon {
             if process.address.is_none() {
                 process.end();
             }
+        }
+        Ok(())
+    }
+
+    /// The watchdog of a lab that was killed ends its nodes only afterwards, so one may still have its folder.
+    pub fn wait_for_folder(&self) -> Result<()> {
+        let began = Instant::now();
+        while let Err(in_use @ FolderError::InUse(_)) = self.folder.lock() {
+            ensure!(began.elapsed() < TIMEOUT, in_use);
+            thread::sleep(Duration::from_millis(20));
         }
         Ok(())
     }

@@ -194,6 +194,8 @@ impl<'a> Part<'a> {
         };
         let machine = Machine::new(script, self.options, nodes, run, observer)?;
         if let Some(past) = past {
+            // Before any start, since a process that is being spawned would share a lock that is being tried.
+            machine.nodes.values().try_for_each(|node| node.daemon.wait_for_folder())?;
             let resume = |node: &Node| {
                 let past = past.get(&node.number).context("the journal lacks a node; delete it")?;
                 machine.note_interrupted_upgrade(node, past).and_then(|()| node.resume(past))

@@ -83,3 +83,23 @@ fn a_call_that_was_given_up_before_it_was_answered_is_no_meeting() {
     });
     assert_eq!(found, (NOT_BRIEFED, 0, String::new()));
 }
+
+#[test]
+fn a_machine_waits_for_the_last_processes_of_its_former_life() {
+    let mut dying = None;
+    let (.., violations) = after_rejoining(|machine| {
+        let daemon = &machine.nodes[&1].daemon;
+        daemon.kill();
+        let (lock, log) = (daemon.folder.lock().unwrap(), daemon.log.clone());
+        // It lets go once a start has been refused, or else when the lab has had ample time for one.
+        dying = Some(std::thread::spawn(move || {
+            let _lock = lock;
+            (0..500).any(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                std::fs::read_to_string(&log).unwrap().contains("in_use")
+            })
+        }));
+    });
+    let was_refused = dying.unwrap().join().unwrap();
+    assert_eq!((was_refused, violations.as_str()), (false, ""));
+}
