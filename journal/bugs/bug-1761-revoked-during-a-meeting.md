@@ -8,13 +8,15 @@
 4. The meeting ends as `partial`, with that admin as `unsettled`, and advises to meet again. The revocation has not crossed.
 5. The device refuses the roster of `north/team-0` as `not_agreed`, and names that subtree. It finishes no other meeting in that period.
 
-**This is probably the judge's mistake.** The admin could sign that roster, and its subtree was not agreed on, so the refusal is safe and its reason true.
-But `is_answer_due` in `checker/contract/refusals.py` excuses an unsettled subtree only if the link went down, and `may_rest_on_a_thief` counts only the keys that flood.
+## The cause
 
-That was read from the record. The story was not staged, so why the subtree stayed unsettled is inferred. The judge is unchanged, and the run was not repeated.
-A narrow excuse would need the meeting to name the subtree, and the peer to have learned of its fall during that meeting.
+A revocation that comes from elsewhere during a meeting was owed to the peer only if it cut off items. This admin had none at the peer, so hers was mere news, which is dropped among many. But with a partial device it also takes her spans out of the leader's questions, while the follower goes on waiting for them.
+An earlier try to stage it failed 192 times, since it had no other revocations beside hers.
 
-## A later try to stage it
+## The fix
 
-The story was played in the library 192 times: with a whole and a partial device, either side dialing, and the enrollment and the revocation arriving up to 60 ms apart, at each 25 ms of the meeting. No meeting left the admin unsettled, so the record had a further cause, and there is still no test.
-If its reason was that too much had changed, the schedule now dials again after 2 s, as for [bug 1770](bug-1770-two-meetings-at-once.md).
+With a partial device, the leader owes the revocation of any member that may add to the spans of both. Beyond the cap on late facts, her sponsor's subtree is [swept anew](bug-1770-two-meetings-at-once.md).
+
+**Test.** `nor_does_an_admin_that_falls_at_the_listener_among_many_others` leaves her unsettled without this fix, also with those of bugs 1770 and 2604. The first record is gone, so that it had this very cause is inferred.
+
+**Cost.** Such a revocation goes out of turn, unpacked, and counts towards the 128 late facts. No refusal.

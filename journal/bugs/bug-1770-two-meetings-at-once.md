@@ -1,6 +1,6 @@
 # Bug 1770: a device that is filled in one meeting leaves honest facts out of another
 
-**Found by** [an independent check](../last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Partly fixed.** No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
+**Found by** [an independent check](../last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Fixed** between devices of this release, [within a bound](#what-is-left). No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
 
 | seconds | what the record shows |
 | --- | --- |
@@ -24,18 +24,20 @@ a depot enrolls 300 subkeys and revokes some, a wiped tablet calls it over a slo
 
 No revoked key got a yes, and the next meeting was complete all 18 times. Both releases have the same cap. Why they differ at 140 was not traced.
 
-## Why it stays open
+`scripts/check-promises` reported nine such meetings in five fleets on `2d3048cc`. In each, a side that had just started gained 253 to 670 enrollments of revoked keys.
 
-The report's reason is true and its cure works, so it breaks none of [the twelve promises](../../docs/promises.md). The contract's judge allows such meetings, and the five fleets of the same check had 14.
-The strict check asks for more: under B10, a partial meeting may leave honest facts behind only in a full subtree. So its fleet can fail, with or without `--phones`, as one of these two did. That rule stands, and the run was not repeated.
+## The fix
 
-A further sweep in the same meeting would need a new message: both sides keep the subtree out until the end, and the peer has withdrawn its agreement there.
+Where the leader would say `Finished`, it says that no subtree is left out any more, and sweeps those subtrees anew. No span is open then, so all later sums have the facts that were held back, as in a new meeting. An `Agreed` from before that word still does not count there.
+It needs feature bit 8: a follower of 0.2.0 would go on holding back late facts.
 
-## What is fixed
+Two simpler ways fail. Owing only the revocations that were held at link-up does not help a wiped tablet, which has them all from its second copy. Without the cap, a thief could put megabytes ahead of all else.
 
-The schedule now takes the report's advice. It counts such a meeting as broken, so it dials again after 2 s, outside the routine budget, and what the peer was owed stays owed. The meeting itself still ends as partial.
-`revocations_cross/meanwhile.rs` has a test of the first, and a marked test of the second.
+**Tests.** In `revocations_cross/meanwhile.rs`, `a_meeting_is_complete_although_another_brings_many_revoked_keys_meanwhile` and `also_if_it_held_their_revocations_before_…` both failed before.
 
-## In five fleets on `2d3048cc`
+**Cost.** Such a meeting goes on until those subtrees have crossed, which the next meeting did before. Other meetings have the same bytes. No further refusal.
 
-`scripts/check-promises` reported nine such meetings, in `plain`, `mixed`, `full`, `phones_mixed` and `phones_full`. In each, a side that had started at most 3 s before gained 253 to 670 enrollments of revoked keys between its listings around the meeting. So all nine pass the cap of 128.
+## What is left
+
+A meeting must end, so it does this twice at most. It is still partial, with a true reason, after a third such burst, after one that crosses the leader's last message, or with a peer of an earlier release.
+The schedule then dials again after 2 s, outside the routine budget: `a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budget`. The history checker still reports such a meeting.

@@ -11,8 +11,12 @@ What a partial device keeps is worked out from the admins and devices that it ho
 
 **Tests.** `test_new_admin_on_a_partial_device`, and `a_new_admin_stops_no_answer_unless_a_witness_may_have_had_her_rosters`, which cuts the meeting that brings her every 10 ms.
 
-**Left.** No fix of the second case was tried. The next meeting ends it. `a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled` is marked.
+**The second case** failed `phones_mixed` and `phones_full` of `scripts/check-promises`, with five meetings on `2d3048cc`.
+In four, the caller got the unsettled admins' enrollments during the meeting, and the listener only afterwards. The listener leads, and so never asks about their subtrees. In the fifth, both got new members of the unsettled coordinator, and the caller more.
 
-It fails `phones_mixed` and `phones_full` of `scripts/check-promises`, with five meetings on `2d3048cc`. Two were between devices of that commit, so it needs no older release.
-In four, the caller got the unsettled admins' enrollments during the meeting, and the listener only afterwards. The listener leads, and so never asks about their subtrees. The caller may be the whole device of the two.
-In the fifth, both got new members of the unsettled coordinator during the meeting, and the caller more.
+**Its fix.** The leader's spans count. When it hangs up, the follower takes as not kept by both whatever it has gained in this meeting and was never asked about, and whatever is cut off by now. No word counts there, so no answer changes. After equal summaries the spans are not worked out again, since no question can follow.
+It costs no byte and no refusal, and works with a leader of 0.2.0.
+
+**Tests.** `a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled` and `nor_does_one_that_reaches_either_side_or_both_whoever_calls` both failed before.
+
+**Left.** If the admin reached only the partial caller, in mid-meeting, that refuses about her teams until its next meeting. It cannot tell a leader that lacks her from one that has just heard of her fall. `a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer` is marked.

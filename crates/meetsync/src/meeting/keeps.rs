@@ -1,31 +1,43 @@
 //! Limits a meeting to what both sides keep.
 //!
 //! Only the scopes cross the link, and each side works out the spans from the admins and devices that it holds. It does so
-//! again once those are reconciled. Both then have the same spans, and a new admin costs no further meeting.
+//! again once those are reconciled. So a new admin costs no further meeting.
+//!
+//! Members and revocations that come from elsewhere meanwhile can still leave the two with different spans. The leader's
+//! then count, since it asks the questions.
 
 use std::sync::Arc;
 
 use super::codec::List;
 use super::message::Message;
 use super::parameters::Parameters;
-use super::progress::MeetingProgress;
+use super::progress::{MeetingProgress, span_bytes};
 use super::{Failure, Host, Result, Side};
+use crate::Caps;
 use crate::fact::Scope;
 use crate::ingest::salted_lot;
-use crate::store::{EnrollmentFilter, Item, Keep, address};
+use crate::store::address::{self, Span, Spans};
+use crate::store::{EnrollmentFilter, Item, Keep};
 
 /// They go again in every meeting, so more would take all of a short one.
 const UNKEPT_NOTICES: usize = 16;
 
 #[derive(Default)]
 pub struct Keeps {
+    own: Option<Keep>,
     peers: Option<Keep>,
+    /// What both kept at the start, and what the leader has asked about.
+    expected: Spans,
     has_heard: bool,
     /// The spans were worked out after the admins and devices were reconciled.
     is_final: bool,
 }
 
 impl Keeps {
+    pub fn new(host: &Host) -> Self {
+        Self { own: host.ledger.store().keep().cloned(), ..Self::default() }
+    }
+
     /// What this side says first. A whole leader tells a partial follower that it will ask only about what that keeps.
     pub fn opening(host: &Host, parameters: &Parameters) -> Option<Message> {
         let own = host.ledger.store().keep().map(|keep| keep.scopes().to_vec());
@@ -75,8 +87,47 @@ impl Keeps {
         Ok(())
     }
 
-    /// Tells `progress` what either side keeps.
-    pub fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
+    /// Whether either side is partial, and a member with this scope may add to the spans of both.
+    pub fn has_spans_for(&self, scope: &Scope) -> bool {
+        let mut keeps = self.own.iter().chain(&self.peers).peekable();
+        keeps.peek().is_some()
+            && keeps.all(|keep| keep.holds(scope) || keep.scopes().iter().any(|kept| scope.holds(kept)))
+    }
+
+    /// Tells `progress` what either side keeps at the start.
+    pub fn begin(&mut self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
+        self.limit(host, progress)?;
+        self.expected = progress.kept_by_both().into_iter().collect();
+        Ok(())
+    }
+
+    pub fn note_asked(&mut self, span: Span, caps: &Caps) {
+        self.expected.insert(if self.expected.len() < caps.agreed_spans {
+            span
+        } else {
+            address::everything()
+        });
+    }
+
+    /// The leader has hung up. It had no reason to ask about a member that only this side has come to hold, or about
+    /// one that has been cut off. Nobody has vouched for those spans, but the meeting has left nothing behind there.
+    pub fn close(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
+        if self.is_final && !progress.open_spans().is_empty() {
+            let mut kept = self.expected.clone();
+            for keep in self.own.iter().chain(&self.peers) {
+                let now = host.ledger.trust()?.kept_spans(keep)?;
+                now.gaps(&address::beyond_members()).for_each(|unkept| kept.remove(unkept));
+            }
+            progress.close_outside(&kept);
+        }
+        Ok(())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.expected.iter().map(span_bytes).sum()
+    }
+
+    fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
         let spans = |keep: Option<&Keep>| {
             keep.map(|keep| host.ledger.trust()?.kept_spans(keep).map(Arc::unwrap_or_clone)).transpose()
         };

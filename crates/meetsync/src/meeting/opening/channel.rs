@@ -60,7 +60,8 @@ impl Default for Offer {
                 | Self::SUMMED_KEYS
                 | Self::CROWDS_APART
                 | Self::FURTHER_ORPHANS
-                | Self::SEVERAL_QUESTIONS,
+                | Self::SEVERAL_QUESTIONS
+                | Self::SWEEPS_CHANGED,
         }
     }
 }
@@ -81,6 +82,8 @@ impl Offer {
     pub const FURTHER_ORPHANS: u32 = 1 << 6;
     /// The sender takes several questions about marks at once.
     pub const SEVERAL_QUESTIONS: u32 = 1 << 7;
+    /// The sender can take up again the subtrees that were left out for their late facts.
+    pub const SWEEPS_CHANGED: u32 = 1 << 8;
 
     const FEATURE_BITS: u32 = 12;
 

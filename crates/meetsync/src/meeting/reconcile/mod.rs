@@ -53,6 +53,8 @@ pub struct ExchangeContext<'a> {
     pub is_idle: bool,
     /// This side has yet to send some of its first probes.
     pub is_probing: bool,
+    /// Subtrees are left out for their late facts, and may be taken up again.
+    pub may_take_up: bool,
     /// The peer has said what it keeps.
     pub has_heard_keeps: bool,
     /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
@@ -82,6 +84,8 @@ pub enum Action {
         peer_vouches: bool,
     },
     LeaveOutFull(Subtree),
+    /// Stop leaving out the subtrees that had too many late facts. No span may be open.
+    TakeUpChanged,
     /// Ask for the revocations of the keys that are trusted in this subtree.
     Probe(Subtree),
 }

@@ -5,13 +5,17 @@
 //! agree, the enrollment can arrive afterwards, and the peer would be left trusting the key. The same could
 //! happen if a new revocation took marks out of the sums before they had crossed. So either the revocation is
 //! sent ahead of anything else that this device says, or the peer is told not to rely on that subtree.
+//!
+//! Such a subtree is **taken up** again once the leader has no span open. All later sums have the facts that were held
+//! back, like those of a new meeting.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::{Inbox, ItemRef, Outbox};
 use crate::fact::{Fact, Key};
-use crate::meeting::limits::EAGER_REVOCATIONS;
+use crate::meeting::keeps::Keeps;
+use crate::meeting::limits::{EAGER_REVOCATIONS, MAX_DISTURBED_SWEEPS};
 use crate::meeting::{Result, Side};
 use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree, in_fair_order};
 
@@ -26,8 +30,9 @@ pub struct LateFacts {
     /// The chains of the other facts that have been sent out of turn, outside the subtrees that are left out.
     sent: Vec<Subtree>,
     left_out: SubtreeSet,
-    /// The store at link-up. It is kept until the revocations of the keys that lacked marks then have been
-    /// sent.
+    times_taken_up: usize,
+    /// The store at link-up, or when subtrees were taken up. It is kept until the revocations of the keys that lacked
+    /// marks then have been sent.
     at_first: Option<View>,
     /// The revocations of admins and devices that no agreement depends on, each with its key's subtree. In a long meeting
     /// the peer should not have to wait for the next one.
@@ -57,6 +62,7 @@ impl LateFacts {
             released,
             sent,
             left_out,
+            times_taken_up: 0,
             at_first: Some(view),
             news,
             news_sent,
@@ -69,6 +75,16 @@ impl LateFacts {
         }
         self.released.extend(released);
         Ok(())
+    }
+
+    pub fn may_take_up(&self) -> bool {
+        self.times_taken_up < MAX_DISTURBED_SWEEPS
+    }
+
+    /// From now on, late facts are due in every subtree again.
+    pub fn take_up(&mut self, view: View) {
+        (self.left_out, self.at_first) = (SubtreeSet::default(), Some(view));
+        self.times_taken_up += 1;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,6 +109,7 @@ impl LateFacts {
         side: Side,
         Inbox { known_revoked, shown, .. }: &Inbox,
         outbox: &Outbox,
+        keeps: &Keeps,
     ) -> Result<DueFacts> {
         let left_out_before = self.left_out.clone();
         let (mut items, asked) = (Vec::new(), std::mem::take(&mut self.asked));
@@ -136,12 +153,13 @@ impl LateFacts {
                     items.extend(self.item_for(view, &enrollment)?);
                 }
             }
+            let leaders = (side == Side::Listener).then_some(keeps);
             for record in view.latest_member_revocations()? {
                 let record = record?;
                 if record.at < since {
                     break;
                 }
-                if is_news(&record) && self.cuts_off_what_counts(view, &record)? {
+                if is_news(&record) && self.cuts_off_what_counts(view, &record, leaders)? {
                     items.push(ItemRef::Mark(record.at));
                 } else if let Some(key) = record.fact.revoked_key().filter(|_| is_news(&record)) {
                     self.news.extend(view.first_subtree(&key)?.map(|subtree| (subtree, record.at)));
@@ -189,8 +207,14 @@ impl LateFacts {
         Ok(self.may_send(view, &chain).then_some(main_item))
     }
 
-    /// Whether a revocation has taken items out of the sums, in a subtree that is not left out.
-    fn cuts_off_what_counts(&mut self, view: &View, revoking: &Record) -> Result<bool> {
+    /// Whether a revocation has taken items out of the sums, or spans out of the `leaders` questions, in a subtree that
+    /// is not left out.
+    fn cuts_off_what_counts(
+        &mut self,
+        view: &View,
+        revoking: &Record,
+        leaders: Option<&Keeps>,
+    ) -> Result<bool> {
         let Some(key) = revoking.fact.subject() else { return Ok(false) };
         for (seen, slot) in view.enrollments(&key)?.enumerate() {
             let slot = slot?;
@@ -198,7 +222,8 @@ impl LateFacts {
                 return Ok(view.is_enrolled(&key)?);
             }
             if view.first_revoked(&slot.chain)?.is_none()
-                && view.has_ever_had_items(&slot.subtree())?
+                && (leaders.is_some_and(|keeps| keeps.has_spans_for(&slot.enrollment().scope))
+                    || view.has_ever_had_items(&slot.subtree())?)
                 && self.may_send(view, &slot.chain)
             {
                 return Ok(true);

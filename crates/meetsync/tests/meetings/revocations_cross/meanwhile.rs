@@ -7,7 +7,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::transport::{Next, Schedule};
 use meetsync::{Device, Outcome, Report};
-use meetsync_testkit::link::{Meeting, both_ways};
+use meetsync_testkit::link::{Meeting, both_ways, meet_through};
 use meetsync_testkit::network::{count_held, give, maintain, settings};
 use meetsync_testkit::{Member, Network, scope};
 
@@ -49,6 +49,13 @@ fn assert_all_overtake_a_backlog(revocations: usize) {
     });
 }
 
+/// The revocations and the enrollments of 300 subkeys of a team's device.
+fn lost_subkeys(net: &Network, team: usize) -> (Vec<Fact>, Vec<Fact>) {
+    let sponsor = &net.teams[team][3];
+    let subkeys = (0..300).map(|_| net.enroll(sponsor, Role::Subkey));
+    subkeys.map(|subkey| (net.revoke(sponsor, &subkey), subkey.enrollment())).unzip()
+}
+
 /// While a tablet takes a backlog from a depot, another meeting brings it 300 revoked subkeys of one device.
 fn overlapping_meetings(net: &Network) -> (Device, Device, Meeting) {
     let sponsor = &net.teams[12][3];
@@ -67,10 +74,35 @@ fn overlapping_meetings(net: &Network) -> (Device, Device, Meeting) {
 }
 
 #[test]
-#[should_panic(expected = "too much changed")] // Known issue: bug 1770.
 fn a_meeting_is_complete_although_another_brings_many_revoked_keys_meanwhile() {
     let [report, _] = overlapping_meetings(&Network::new()).2.reports;
     assert_eq!(report.outcome, Outcome::Complete, "{:?}", report.reason);
+}
+
+/// A wiped tablet has the revocations from its second copy, and gets their enrollments in another meeting.
+#[test]
+fn also_if_it_held_their_revocations_before_and_the_same_subtree_has_other_facts() {
+    let net = Network::new();
+    let (revocations, enrollments) = lost_subkeys(&net, 12);
+    let backlog = net.filler_in(10..20, 1000);
+    let honest = [(); 2].map(|()| net.enroll(&net.teams[12][3], Role::Subkey).enrollment());
+    let all = [&revocations[..], &honest].concat();
+    for millis in [100, 200, 400] {
+        both_ways(|order| {
+            let (tablet, depot) = net.pair(&[]);
+            give(&tablet, &[&revocations[..], &honest[..1]].concat());
+            give(&depot, &[&backlog[..], &honest[1..]].concat());
+            let ([dialer, listener], start) = (order([&tablet, &depot]), net.clock.now());
+            let mut news = Some(&enrollments);
+            let meeting = net.meet_until(dialer, listener, 60.0, || {
+                news.take_if(|_| (net.clock.now() - start).as_millis() >= millis)
+                    .inspect(|news| give(&tablet, news))
+                    .is_some()
+            });
+            meeting.assert_both(Outcome::Complete);
+            assert_eq!([&tablet, &depot].map(|device| count_held(device, &all)), [all.len(); 2]);
+        });
+    }
 }
 
 fn dial_when_due(net: &Network, schedule: &mut Schedule) {
@@ -82,7 +114,16 @@ fn dial_when_due(net: &Network, schedule: &mut Schedule) {
 #[test]
 fn a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budget() {
     let net = Network::new();
-    let (tablet, depot, Meeting { reports: [report, _], .. }) = overlapping_meetings(&net);
+    let (tablet, depot) = net.pair(&[]);
+    give(&depot, &net.filler(5));
+    // More come with each flight, so no further sweep settles it.
+    let mut teams = (0..net.teams.len()).cycle();
+    let [report, _] = meet_through(&tablet, &depot, |to, bytes| {
+        let (revocations, enrollments) = lost_subkeys(&net, teams.next().unwrap());
+        give(&tablet, &revocations.into_iter().interleave(enrollments).collect_vec());
+        to.receive(bytes);
+    });
+    assert!(report.reason.as_ref().is_some_and(|it| it.contains("too much changed")), "{report:?}");
     let mut schedule = tablet.schedule(std::time::Duration::from_secs(300)).unwrap();
     schedule.listed("depot".into());
     // More than it can have saved up.

@@ -410,25 +410,79 @@ fn hundreds_of_admins_do_not_make_a_kept_team_unkept() {
     assert_eq!(phone.roster(&team[0].scope).unwrap().unwrap().version, 7);
 }
 
+/// Lets the two meet, and calls `meanwhile` after that `turn`. Neither may name a subtree as unsettled.
+fn assert_settled_despite(devices: [&Device; 2], at_turn: usize, meanwhile: impl Fn()) {
+    let mut ends = sessions(devices);
+    for turn in 0..100 {
+        while let Some(bytes) = ends[turn % 2].transmit() {
+            ends[1 - turn % 2].receive(&bytes);
+        }
+        if turn == at_turn {
+            meanwhile();
+        }
+    }
+    for report in ends.map(|end| end.finish()) {
+        assert!(report.outcome == Outcome::Partial && report.unsettled.is_empty(), "{at_turn}: {report:?}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "some facts could not be reconciled")] // Known issue: bug 2604.
 fn a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled() {
     for arrives_at in 0..8 {
         let net = Network::new();
         let depot = net.device(&net.root, &[]);
         let phone = caught_up(&net, &net.teams[0][2], &["r0"], &depot);
         give(&depot, &net.filler(50));
-        let mut ends = sessions([&phone, &depot]);
-        for turn in 0..40 {
-            while let Some(bytes) = ends[turn % 2].transmit() {
-                ends[1 - turn % 2].receive(&bytes);
-            }
-            if turn == arrives_at {
-                give(&phone, &[net.admin(&net.root, "r0/t0").enrollment()]);
-            }
-        }
-        for report in ends.map(|end| end.finish()) {
-            assert!(report.outcome == Outcome::Partial && report.unsettled.is_empty(), "{report:?}");
-        }
+        assert_settled_despite([&phone, &depot], arrives_at, || {
+            give(&phone, &[net.admin(&net.root, "r0/t0").enrollment()])
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_reaches_either_side_or_both_whoever_calls() {
+    let net = Network::new();
+    let admin = [net.admin(&net.root, "r0/t0").enrollment()];
+    for (arrives_at, reached, news) in itertools::iproduct!(0..6, [0..1, 1..2, 0..2], [0, 50]) {
+        both_ways(|order| {
+            let depot = net.device(&net.root, &[]);
+            let phone = caught_up(&net, &net.teams[0][2], &["r0"], &depot);
+            give(&depot, &net.filler(news));
+            assert_settled_despite(order([&phone, &depot]), arrives_at, || {
+                [&phone, &depot][reached.clone()].iter().for_each(|device| give(device, &admin))
+            });
+        });
+    }
+}
+
+#[test]
+fn nor_does_an_admin_that_falls_at_the_listener_among_many_others() {
+    let net = Network::new();
+    let admins =
+        Vec::from_iter((0..301).map(|n| net.admin(&net.root, if n == 150 { "r0/t0" } else { "r1/x" })));
+    let enrollments = Vec::from_iter(admins.iter().map(|admin| admin.enrollment()));
+    let revocations = Vec::from_iter(admins.iter().map(|admin| net.revoke(&net.root, admin)));
+    let news = [&enrollments[..], &revocations].concat();
+    for arrives_at in 0..8 {
+        let depot = net.device(&net.root, &[]);
+        let phone = caught_up(&net, &net.teams[0][2], &["r0"], &depot);
+        give(&phone, &enrollments[150..151]);
+        assert_settled_despite([&phone, &depot], arrives_at, || give(&depot, &news));
+        assert!(phone.roster(&net.teams[0][0].scope).is_ok(), "it refuses after turn {arrives_at}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it refuses")] // Known issue: bug 2604.
+fn a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer() {
+    let net = Network::new();
+    let admin = [net.admin(&net.root, "r0/t0").enrollment()];
+    for arrives_at in 0..8 {
+        let depot = net.device(&net.root, &[]);
+        let phone = caught_up(&net, &net.teams[0][2], &["r0"], &depot);
+        net.clock.advance(settings().stale_after);
+        give(&depot, &net.filler(50));
+        assert_settled_despite([&phone, &depot], arrives_at, || give(&phone, &admin));
+        assert!(phone.roster(&net.teams[0][0].scope).is_ok(), "it refuses after turn {arrives_at}");
     }
 }

@@ -266,8 +266,12 @@ impl Leader {
             }
             // The follower finishes only once it has answered the probes that came before this.
             if self.open.is_empty() && !context.is_probing {
-                self.has_finished = true;
-                self.say(Message::Finished);
+                if context.may_take_up && !self.is_same {
+                    self.actions.push(Action::TakeUpChanged);
+                } else {
+                    self.has_finished = true;
+                    self.say(Message::Finished);
+                }
             }
         }
         Ok(())
