@@ -1,11 +1,15 @@
-# Bug 3383: a device that has caught up after a wipe calls its lists complete
+# Bug 3383: a device that caught up after an admin fell called its lists complete
 
-**Found by** [a check of the fixes to the tools](../check-of-earlier-keys-and-gaps.md). **Open.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
+**Found by** [a check of the fixes to the tools](../check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
 
-A tablet moves to a sponsor who is then revoked. Its old admin loses her store, and catches up. Cut-off facts do not travel, so she lacks what a compacted device does. Yet `later-keys` is empty and complete, `cut-off` and `devices` have no `gap`, and `revoke` warns of no new key. That key is cut off, and matters only if a handover brings it back.
+A tablet moves to a sponsor who is then revoked. Its old admin loses her store, and catches up. Cut-off facts do not travel, so she lacks what a compacted device does. Yet `later-keys` was empty and complete, and her lists had no `gap`.
 
-Only a rebuilt store doubts. No fix was built. To doubt whenever an admin is revoked would make every `revoke` on every device warn for good, with no device left to ask. To try: note whether a store learnt of a revoked admin before it had caught up.
+**Cause.** Only a rebuilt store doubted.
 
-The marked test is `test_nor_if_a_wipe_did`, in `test_lacking_facts.py`.
+**Fix.** A store now also doubts if it holds nothing that a fallen admin signed, and had her revocation as soon as her enrollment, or from an earlier store (`Trust::may_lack_cut_off`). That covers a wipe, a late join and a compacted store's snapshot, and stores nothing.
 
-A mark of the wipe would mend only that test. An admin who was merely away, and hears of the sponsor's revocation first, holds the same facts with no wipe. So does one whose tablet never moved. It was not built.
+**Tests.** `test_nor_if_a_wipe_did` and the two after it, in `test_lacking_facts.py`.
+
+**Cost.** No refusal. Every device that joined after an admin's fall gives its lists a `gap` for good, and each `revoke` there says that there may be a new key. Each list makes a few lookups for each revoked admin.
+
+**What is left.** A device that knew the sponsor, and was away from the move until the fall, still calls its lists complete. It holds the same facts, in the same order, as if the tablet had never moved. To doubt there would make every device doubt, with none left to ask. The missing key is cut off. If a handover brings it back within 30 days with the word on its move, [the revoker is told](bug-4461-the-log-does-not-show-who-knew.md). The marked test is `test_and_one_that_was_away_between_the_move_and_the_fall`.

@@ -1,15 +1,21 @@
-# Bug 4461: a revoker who hears of a move from a snapshot is not told of the new key
+# Bug 4461: a revoker who heard of a move from a snapshot was not told of the new key
 
-**Found by** an independent check of the fix of [bug 4301](bug-4301-a-move-heard-after-the-revocation.md), which left it. **Open.**
+**Found by** an independent check of the fix of [bug 4301](bug-4301-a-move-heard-after-the-revocation.md), which left it. **Fixed.**
 
-`heard_late` takes the order of the log for the order in which a person heard. That fails in three ways, and the device's new key stays trusted with no note:
+A stolen device's new key stayed trusted with no note, if its revoker:
 
-- She revokes the old key, and is then provisioned from a snapshot that has the move.
-- She knew of one move, but not of the next. `revoke` names only the key in between.
-- Another admin has tidied the old key away, and that revocation came first. Her `revoke` signs nothing, and says only that a rescued device has a new key.
+- was then provisioned from a snapshot that has the move;
+- knew of one move, but not of the next;
+- found the old key revoked already, so that her `revoke` stored nothing.
 
-That fix also bred a note too many. After a wipe the revocations come back first, so an admin who only tidied a key away is told of its device's new key.
+**Cause.** `heard_late` took the order of the log for the order in which a person heard.
 
-No fix was built. Without the order, every honest move would give a note for 30 days. To try: have the revoker record which later keys it was shown.
+**Fix.** That guess is gone. For 30 days every trusted later key of a key that was revoked here is named, unless the device knew of it when it revoked. It keeps those in the store's file `revoked-here`, which `provision` carries over. A plain revocation with no known move writes nothing.
 
-Marked test: `test_also_if_she_hears_of_it_from_a_snapshot`.
+Nothing simpler does. To tidy an old key away leaves the same facts as to revoke a stolen one and then take a snapshot, so with no record every honest move would give a note.
+
+**Tests.** The four `test_also_if_…` and `test_a_provision_does_not_tell_her_what_she_knew`, in `test_earlier_keys.py`.
+
+**Cost.** No refusal, and nothing in a meeting. Once the revocation is in force, `revoke` makes the search that `status` does, and may replace one small file; not measured. Whoever tidied a key away is told of its device's next move too, until she revokes either old key.
+
+If the file is lost, as in a wipe, or the key was revoked by an earlier release or a paper, she is told of moves that she knew. Revoking the key again ends that. The loss also forgets a revocation of hers that came second, of which no fact is kept.

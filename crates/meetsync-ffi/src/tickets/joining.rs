@@ -8,6 +8,7 @@ use meetsync::{
     EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview, Standing,
     Terms,
 };
+use meetsync_admin::DeviceExt;
 
 use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
@@ -59,6 +60,12 @@ impl Device {
         let review = self.inner()?.review_requests(std::slice::from_ref(whole))?.swap_remove(0);
         review.check_not_revoked(even_if_revoked).map_err(Error::from)?;
         Ok(review)
+    }
+
+    /// A store that is damaged cannot tell, and that must not hold up its rescue.
+    fn revoked_among(&self, keys: &[Key]) -> Vec<Key> {
+        let standing = |key: &Key| -> Result<Standing> { Ok(self.inner()?.inspect()?.standing(key)?) };
+        keys.iter().filter(|key| matches!(standing(key), Ok(Standing::Revoked))).copied().collect()
     }
 
     /// The plan, if the move may go on.
@@ -148,6 +155,10 @@ impl Signer {
             let plan = |device: &Device| device.agreed_move(&invitation, last.as_ref(), give_up_key);
             let used_as = device.as_deref().map(plan).transpose()?.map_or(KeyUse::Admin, |plan| plan.used_as);
             whole.follow(&*old.0, used_as, last.as_ref(), &*self.0)?;
+            let guardians = &whole.request.consent.guardians.keys;
+            whole.check_guardians(
+                &device.as_ref().map(|it| it.revoked_among(guardians)).unwrap_or_default(),
+            )?;
             // A key store may refuse, or take any time while meetings go on. So the revocations come last, by a new plan.
             if let Some(device) = device {
                 whole.carry(&device.revoke_subkeys(plan(&device)?.subkeys)?);

@@ -166,7 +166,7 @@ pub enum CallerError {
     RevokedRequester(Key),
     /// A new key names this guardian, which is revoked, cut off or replaced.
     #[error(
-        "the guardian {0:.8} is revoked or cut off, or its device has taken another key, and guardians cannot be changed later, so nothing was signed; invite with the key that its device has now, or without it, and have the new device join again"
+        "the guardian {0:.8} is revoked or cut off, or its device has taken another key or is taking one now, and guardians cannot be changed later, so nothing was signed; invite with the key that its device has now, or without it, and have the new device join again"
     )]
     FallenGuardian(Key),
     /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.

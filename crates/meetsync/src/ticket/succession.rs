@@ -81,6 +81,14 @@ impl WholeRequest {
         Ok(())
     }
 
+    /// Refuses a guardian that this request gives up, or that the device knows to be `revoked`, as its sponsor would. Call
+    /// it before the old secret is erased. A cut-off guardian may have been handed over unheard, so the sponsor judges that.
+    pub fn check_guardians(&self, revoked: &[Key]) -> Result<(), crate::Error> {
+        let (guardians, earlier) = (&self.request.consent.guardians.keys, self.earlier_keys());
+        let fallen = guardians.iter().find(|key| revoked.contains(key) || earlier.contains(key));
+        fallen.map_or(Ok(()), |key| Err(crate::CallerError::FallenGuardian(*key).into()))
+    }
+
     /// Says that the key is not a new one, and repeats the trail of its `last` request. The first sponsor's word on
     /// that may be cut off, and then reaches nobody.
     pub fn keep_key(&mut self, last: Option<Self>) {

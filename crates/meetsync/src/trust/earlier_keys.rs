@@ -128,8 +128,8 @@ impl Trust<'_> {
     pub(crate) fn earlier_keys(&self, held: &Holdings, key: &Key) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
         let (mut next, mut others) = (0, self.words_on(held, key)?);
-        // A compaction drops a cut-off key's enrollment together with the word on it.
-        if self.view.was_rebuilt() && self.grants(key)?.is_empty() {
+        // A cut-off key's enrollment is missing together with the word on it.
+        if self.grants(key)?.is_empty() && self.may_lack_cut_off()? {
             others = Err(Gap::CutOff);
         }
         while let Some(later) = found.get(next).map(|one| one.key) {

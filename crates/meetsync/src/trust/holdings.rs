@@ -5,9 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Grant;
+use super::earlier_keys::MAX_READ_EACH;
+use super::{Grant, Trust};
 use crate::fact::{Role, Scope};
-use crate::store::{Keep, Store};
+use crate::store::{self, Keep, Store, Subtree};
 
 /// The store has caught up on all that a search had to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +82,33 @@ impl<'a> Holdings<'a> {
             true if !self.is_caught_up => Err(Gap::NotCaughtUp),
             true => Ok(Covered(())),
         }
+    }
+}
+
+impl Trust<'_> {
+    /// Whether the store has dropped cut-off facts, or came too late for a fallen admin's. Then it has nothing that she
+    /// signed, and had her revocation as soon as her enrollment, or from an earlier store.
+    pub fn may_lack_cut_off(&self) -> store::Result<bool> {
+        let admins = self.view.revoked_admins()?;
+        if self.view.was_rebuilt() || admins.len() > MAX_READ_EACH {
+            return Ok(true);
+        }
+        for key in admins.iter().chain(self.roots()) {
+            let Some(revocation) = self.view.revoking(key)? else { continue };
+            let link = self.view.first_enrollment(key)?.filter(|_| !self.roots().contains(key));
+            let chain = link
+                .as_ref()
+                .map_or_else(Subtree::default, |link| link.subtree().up_to(link.subtree().len() - 1));
+            // One below a fallen admin may be her thief's puppet.
+            if self.is_live(&chain)?
+                && !self.view.has_ever_had_items(&chain.child(*key))?
+                && (revocation.is_of_member
+                    || link.map_or(Ok(true), |link| self.view.came_no_later(revocation.at, link.at))?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

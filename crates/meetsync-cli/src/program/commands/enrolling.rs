@@ -249,6 +249,7 @@ fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(Requ
             context.names().label(&old)
         )));
     }
+    review.check_guardians().map_err(meetsync::Error::from)?;
     let Some(old) = review.old else { return Ok((review, None)) };
     let explanation = context.client()?.explain(old, None)?;
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();

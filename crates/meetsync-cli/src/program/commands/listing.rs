@@ -79,7 +79,9 @@ pub fn tell_of_gap(context: &Context, gap: Option<Gap>) {
     if let Some(gap) = gap {
         let why = match gap {
             Gap::NotKept => "does not keep all of that scope",
-            Gap::CutOff => "has been compacted or repaired, and may lack what is cut off",
+            Gap::CutOff => {
+                "has been compacted or repaired, or caught up after an admin fell, and may lack what is cut off"
+            }
             Gap::NotCaughtUp | Gap::TooMuchToRead => "has not caught up",
         };
         context.output.advise(&format!("Another device may list more, since this one {why}."));

@@ -136,6 +136,7 @@ fn first_request(
             let new = own_key::new_secret()?;
             let mut made = request(&new)?;
             made.follow(&*current, used_as, last.as_ref(), &new)?;
+            made.check_guardians(&[])?;
             folder.write_secret(&folder.next_key_file(&new)?, Some(&made))?;
             folder.mark_fresh()?;
             tell_of_new_key(context, current.key());
@@ -186,6 +187,9 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         ));
     }
     made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
+    let revoked =
+        client.summaries(&guardians.keys)?.into_iter().filter(|one| one.standing == Standing::Revoked);
+    made.check_guardians(&Vec::from_iter(revoked.map(|one| one.key)))?;
     agree(context, args, &plan)?;
     if plan_move(context, sponsor)?.risks != plan.risks && !args.give_up_key {
         return Err(Failure::usage(

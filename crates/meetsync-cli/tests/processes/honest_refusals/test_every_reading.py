@@ -98,7 +98,16 @@ class EveryReading(TwoRegions):
         self.assertNotEqual(status, 500, reply)
         if reply.get("answer") == "denied" and reply.get("why") == "cut_off":
             reply["why"] = "unknown"  # Cut-off enrollments do not travel, so even whole devices differ in that.
+        if reply.get("member_stale") and device is self.devices["partial"]:
+            self.assert_a_member_is_refused(device, reply)
+            reply["member_stale"] = None  # All the rest must still be the whole device's.
         return json.loads(json.dumps(reply), object_hook=comparable)
+
+    def assert_a_member_is_refused(self, device, view):
+        """A cut-off member may have been enrolled again in a scope that is not kept."""
+        cut_off = [one["key"] for one in view["members"] if one["standing"] == "cut_off"]
+        replies = [device.api("GET", f"/v1/allowed?key={key}&team={view['team']}")[1] for key in cut_off]
+        self.assertIn(view["member_stale"], [reply.get("error", {}).get("stale") for reply in replies])
 
     def assert_each_reply_is_true(self, seed):
         self.play(random.Random(seed))
@@ -125,6 +134,9 @@ class EveryReading(TwoRegions):
 
     def test_seed_2(self):
         self.assert_each_reply_is_true(2)
+
+    def test_seed_7(self):
+        self.assert_each_reply_is_true(7)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from one_secret import ask, replaced
 from support import ERROR, ProcessTest
 
@@ -63,7 +62,6 @@ class EarlierKeys(ProcessTest):
         self.gather()
         self.assertNotIn("NEW KEY", self.alma.run("status").stdout)
 
-    @known_issue(4461, "she is never told")
     def test_also_if_she_hears_of_it_from_a_snapshot(self):
         self.move_to(self.root)
         self.alma.ok("revoke", self.old, "--yes")
@@ -71,6 +69,46 @@ class EarlierKeys(ProcessTest):
         self.alma.ok("provision", self.home / "stick")
         self.gather()
         self.assertIn("NEW KEY", self.alma.run("status").stdout, "she is never told")
+
+    def heard_late(self, device):
+        return [move["by"] for move in device.ok("status")["replaced_keys"]["heard_late"]]
+
+    def provision(self, device):
+        self.root.ok("snapshot", self.home / "stick")
+        device.ok("provision", self.home / "stick")
+
+    def test_also_if_that_snapshot_has_anothers_revocation(self):
+        self.gather()
+        new = self.move_to(self.root, "--revoke-earlier")
+        self.alma.ok("revoke", self.old, "--yes")
+        self.provision(self.alma)
+        self.assertEqual(self.heard_late(self.alma), [new])
+
+    def test_also_if_she_knew_of_an_earlier_move(self):
+        self.move_to(self.sol)
+        self.gather()
+        third = self.move_to(self.root)
+        self.alma.ok("revoke", self.old, "--yes")
+        self.gather()
+        self.assertEqual(self.heard_late(self.alma), [third])
+
+    def test_also_if_the_old_key_was_revoked_already(self):
+        self.gather()
+        new = self.move_to(self.root, "--revoke-earlier")
+        self.alma.ok("import", self.root.ok("export", "--urgent")["bundle"])
+        self.assertEqual(self.alma.ok("revoke", self.old, "--yes")["later_keys"]["keys"], [])
+        self.gather()
+        self.assertEqual(self.heard_late(self.alma), [new])
+        self.assertEqual(self.alma.ok("revoke", self.old, "--yes")["later_keys"]["keys"], [new])
+        self.assertEqual(self.heard_late(self.alma), [])
+
+    def test_a_provision_does_not_tell_her_what_she_knew(self):
+        self.move_to(self.sol)
+        self.alma.meet(self.sol.serve())
+        self.root.ok("import", self.alma.ok("revoke", self.old, "--for-later", "--yes")["paper"], "--yes")
+        self.alma.ok("revoke", self.old, "--yes")
+        self.provision(self.alma)
+        self.assertEqual(self.heard_late(self.alma), [])
 
     def test_whoever_knew_of_the_move_is_not_told_of_it_or_of_the_next(self):
         second = self.move_to(self.sol)

@@ -4,6 +4,7 @@ import shutil
 import unittest
 
 from known_issues import known_issue
+from one_secret import ask
 from support import ERROR, YES, ProcessTest, comes_to_hold
 
 
@@ -90,13 +91,44 @@ class OtherKeys(TwoRegions):
         later, none = self.root.api("GET", path)[1], {"keys": [], "is_complete": True}
         self.assertNotEqual(later, none, "it says that there is none")
 
-    @known_issue(3383, "it says that there is none")
     def test_nor_if_a_wipe_did(self):
         self.move_south(None)
         self.root.ok("revoke", "sam", "--yes")
         shutil.rmtree(self.alma.dir / "store")
         self.gather(self.alma.serve())
         later = self.alma.api("GET", f"/v1/later-keys?key={self.old}")[1]
+        self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
+
+    def test_whoever_caught_up_after_an_admin_fell_says_what_it_may_lack(self):
+        self.move_south(None)
+        self.admin("idle", "east")
+        self.gather(self.alma)
+        for name in "idle", "sam":
+            self.root.ok("revoke", name, "--yes")
+        self.gather(self.alma)
+        gaps = [device.ok("list", "devices").get("gap") for device in (self.root, self.alma, self.admin("late", "north"))]
+        self.assertEqual(gaps, [None, None, "cut_off"])
+
+    def test_so_does_one_that_was_provisioned_from_a_compacted_store(self):
+        self.move_south(None)
+        late = self.root.sponsor("late")
+        self.root.ok("revoke", "sam", "--yes")
+        self.root.ok("compact", "--yes")
+        self.root.ok("snapshot", self.home / "stick")
+        late.ok("provision", self.home / "stick")
+        self.assertEqual(late.ok("list", "devices").get("gap"), "cut_off")
+
+    @known_issue(3383, "it says that there is none")
+    def test_and_one_that_was_away_between_the_move_and_the_fall(self):
+        away, sam = self.admin("away", "north"), self.admin("sam", "south")
+        tablet = self.member(away, "tablet")
+        self.gather(away)
+        old = tablet.key
+        sam.ok("enroll", ask(tablet, sam), "--yes", "--even-if-stale", "--role", "device")
+        self.gather(sam)
+        self.root.ok("revoke", "sam", "--yes")
+        self.gather(away.serve())
+        later = away.api("GET", f"/v1/later-keys?key={old}")[1]
         self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
 
 

@@ -4,6 +4,8 @@
 //! even if it is never used. So a device joins, moves and is promoted with a fresh key, which has nothing to
 //! lose. The key of an open device has already consented once, and does so again only under the rules here.
 
+use std::collections::HashSet;
+
 use crate::device::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Consent, Guardians, Key, Role};
 use crate::ticket::Invitation;
@@ -62,17 +64,28 @@ impl Device {
         Ok(Invitation::new(self.charter(), &*self.0.identity.signer, guardians)?)
     }
 
-    pub(in crate::device) fn check_guardians(&self, keys: &[Key]) -> Result<(), Error> {
-        keys.iter().try_for_each(|key| self.trust()?.standing(key)?.check_may_guard(*key))?;
-        // A move erases the key too.
-        self.given_up(keys)?
+    fn check_guardians(&self, keys: &[Key]) -> Result<(), Error> {
+        self.fallen_guardians(keys)?
             .into_iter()
             .min()
             .map_or(Ok(()), |key| Err(CallerError::FallenGuardian(key).into()))
     }
 
+    /// Those of `keys` that may not become guardians. A move erases the key too.
+    pub(in crate::device) fn fallen_guardians(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
+        let mut fallen = self.given_up(keys)?;
+        for key in keys {
+            if self.0.ledger.doubts().is_on(&[*key])
+                || self.trust()?.standing(key)?.check_may_guard(*key).is_err()
+            {
+                fallen.insert(*key);
+            }
+        }
+        Ok(fallen)
+    }
+
     /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below
-    /// this key. A privileged request.
+    /// this key. A privileged request. None of `guardians` may have fallen, unless the key has just these already.
     ///
     /// `ask_owner` is called last, if all else is in order. It must tell a person that the sponsor, those above it
     /// and `guardians` will be able to revoke this key for good, and return that person's answer. All is then
@@ -87,12 +100,17 @@ impl Device {
         if invitation.charter().as_ref() != Ok(self.charter()) {
             return Err(ConsentRefusal::BadInvitation.into());
         }
-        let check = || {
+        let check_sponsor = || {
             if when_stale == WhenStale::SignAnyway {
                 return self.second_sponsor(&self.trust()?, &invitation.sponsor).map(drop);
             }
             let context = self.caught_up_context()?;
             Ok(context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)?)
+        };
+        let check = || {
+            check_sponsor()?;
+            let new = new_guardians(&self.trust()?, &self.key(), &guardians)?;
+            self.check_guardians(new)
         };
         check()?;
         if !ask_owner() {
@@ -100,7 +118,8 @@ impl Device {
         }
         // The owner and the key store can each take any time, and meetings go on meanwhile.
         check()?;
-        let consent = Consent::sign(&*self.0.identity.signer, self.network(), invitation.sponsor, guardians)?;
+        let consent =
+            Consent::sign(&*self.0.identity.signer, self.network(), invitation.sponsor, guardians.clone())?;
         check().map(|()| consent)
     }
 
@@ -120,4 +139,20 @@ impl Device {
             _ => Err(ConsentRefusal::UntrustedSponsor.into()),
         }
     }
+}
+
+/// The keys of `guardians`, unless an enrollment of `key` gives them that very right already, as in a handover.
+pub(in crate::device) fn new_guardians<'a>(
+    trust: &Trust,
+    key: &Key,
+    guardians: &'a Guardians,
+) -> Result<&'a [Key], Error> {
+    if !guardians.keys.is_empty() {
+        for grant in trust.all_grants(key)? {
+            if grant?.guardians == *guardians {
+                return Ok(&[]);
+            }
+        }
+    }
+    Ok(&guardians.keys)
 }

@@ -192,7 +192,11 @@ impl Device {
     /// A [`DiskError`] does not undo it: a revocation that was signed is kept, and takes effect once the disk takes it.
     pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
         let (revocation, notice) = self.sign_revocation(plan, cosignatures)?;
-        self.keep_with(revocation, notice)
+        let revocation = self.keep_with(revocation, notice)?;
+        if let Err(error) = self.note_revoked_here(plan.key) {
+            tracing::debug!(%error, "could not note which later keys of the revoked one were known");
+        }
+        Ok(revocation)
     }
 
     /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can

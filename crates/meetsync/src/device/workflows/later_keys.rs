@@ -10,16 +10,14 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::earlier_keys::new_key_in;
+use super::revoked_here::RevokedHere;
 use crate::device::{Device, Error};
-use crate::fact::{Fact, Key, KeyUse, Role, Scope};
+use crate::fact::{Key, KeyUse, NetworkId, Role, Scope};
 use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
 use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
 use crate::trust::{Absence, Findings, Gap, Grant, Holdings, Trust};
 
-/// For how long after a revocation its signer is told of a move that it had missed. The new key may be in honest hands,
-/// and nothing else would then end that.
-const SECONDS_TOLD: u32 = 30 * 24 * 3600;
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
 /// each device, notice and move.
 const MAX_READ: usize = 131_072;
@@ -104,7 +102,7 @@ impl Device {
             if !trust.looks_trusted(&old)? || self.plan_alone(old).is_none() {
                 continue;
             }
-            for (signer, word, _) in words {
+            for (signer, word) in words {
                 if !is_first_hand(&trust, &signer, &word)? {
                     continue;
                 }
@@ -131,47 +129,53 @@ impl Device {
         said: &Said,
         others: &mut Absence,
     ) -> Result<Vec<ReplacedKey>, Error> {
-        let since = self.0.platform.clock.date().saturating_sub(SECONDS_TOLD);
-        let is_own_and_recent = |fact: &Fact| fact.author() == self.key() && fact.date() >= since;
-        let (mut moves, mut verified) = (Vec::new(), 0);
-        for (&old, words) in said.iter().sorted_by_key(|(old, _)| *old) {
-            let revoked = trust.view().revoking(&old)?.filter(|revoked| {
-                revoked.fact.revocation().is_some_and(is_own_and_recent)
-                    && words.iter().any(|(signer, _, at)| *at > revoked.at && *signer != self.key())
-            });
-            let Some(revoked) = revoked else { continue };
-            for (signer, word, at) in words.iter().sorted_by_key(|(_, _, at)| *at > revoked.at) {
-                let is_late = *at > revoked.at;
-                if is_late && !(trust.looks_trusted(&word.new_key())? && is_first_hand(trust, signer, word)?)
+        let (revoked, mut moves, mut verifier) = (RevokedHere::of(self), Vec::new(), Verifier::default());
+        for &old in said.keys().sorted() {
+            if !revoked.has(trust.view(), &old)? {
+                continue;
+            }
+            let mut keys = revoked.with_those_known_after(old);
+            // A fallen thief's decoys lead nowhere, and must not use up the checks.
+            let matters = |new: &Key| Ok(said.contains_key(new) || trust.looks_trusted(new)?);
+            for (new, used_as) in verifier.follow(self.network(), said, &mut keys, matters)? {
+                let words = keys.iter().filter_map(|key| said.get(key)).flatten();
+                let (mut is_enrolled_so, mut is_own_doing) = (false, false);
+                for (signer, word) in
+                    words.filter(|(_, word)| word.new_key() == new).unique_by(|(signer, _)| *signer)
                 {
-                    continue;
+                    is_enrolled_so = is_enrolled_so || is_first_hand(trust, signer, word)?;
+                    is_own_doing |= *signer == self.key();
                 }
-                if verified == MAX_VERIFIED {
-                    *others = Err(Gap::TooMuchToRead);
-                    return Ok(moves);
-                }
-                verified += 1;
-                if let Some(step) = word.proved(self.network()).into_iter().find(|step| step.proof.old == old)
-                {
-                    let was_admin = step.used_as == KeyUse::Admin;
-                    moves.extend(is_late.then(|| ReplacedKey { key: old, by: word.new_key(), was_admin }));
-                    break;
+                if is_enrolled_so && !is_own_doing && trust.looks_trusted(&new)? {
+                    moves.push(ReplacedKey { key: old, by: new, was_admin: used_as == KeyUse::Admin });
                 }
             }
+        }
+        if verifier.has_run_out {
+            *others = Err(Gap::TooMuchToRead);
         }
         Ok(moves)
     }
 
+    /// The later keys of `key`, revoked or not, by the words that [`Self::replaced_keys`] reads.
+    pub(super) fn moves_known(&self, key: Key) -> Result<Vec<Key>, Error> {
+        let mut keys = vec![key];
+        Verifier::default().follow(self.network(), &self.said_in_reach()?, &mut keys, |_| Ok(true))?;
+        Ok(keys.split_off(1))
+    }
+
+    fn said_in_reach(&self) -> Result<Said, Error> {
+        let (held, trust) = (Holdings::of(self.store()), self.trust()?);
+        let Some(own) = trust.member_grant(&self.key())? else { return Ok(Said::new()) };
+        Ok(Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?.said)
+    }
+
     /// Those of `keys` that have signed for a later one, as far as this device has heard.
     pub(in crate::device) fn given_up(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
-        let (held, trust) = (Holdings::of(self.store()), self.trust()?);
-        let Some(own) = trust.member_grant(&self.key())?.filter(|_| !keys.is_empty()) else {
-            return Ok(HashSet::new());
-        };
-        let Search { said, .. } = Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?;
+        let said = if keys.is_empty() { Said::new() } else { self.said_in_reach()? };
         let is_proved = |key: &&Key| {
             let mut words = said.get(*key).into_iter().flatten().take(MAX_FALSE_EACH);
-            words.any(|(_, word, _)| word.proved(self.network()).iter().any(|step| step.proof.old == **key))
+            words.any(|(_, word)| word.proved(self.network()).iter().any(|step| step.proof.old == **key))
         };
         Ok(keys.iter().filter(is_proved).copied().collect())
     }
@@ -180,27 +184,60 @@ impl Device {
         let held = Holdings::of(self.store());
         let trust = self.trust()?;
         let Search { said, mut others, .. } = Search::run(&held, trust.view(), Reach::Everyone)?;
-        // A compaction drops a fallen sponsor's word, and a handover can still bring back the key that it named.
-        if trust.view().was_rebuilt() && trust.view().has_revoked_admin()? {
+        let (given, mut verifier) = (found.len(), Verifier::default());
+        verifier.follow(self.network(), &said, &mut found, |_| Ok(true))?;
+        if verifier.has_run_out {
+            others = Err(Gap::TooMuchToRead);
+        }
+        // A fallen sponsor's word may be missing, and a handover can still bring back the key that it named.
+        if trust.view().has_revoked_admin()? && trust.may_lack_cut_off()? {
             others = Err(Gap::CutOff);
         }
-        let (given, mut searched, mut verified) = (found.len(), 0, 0);
-        let mut false_by = HashMap::<Key, usize>::new();
-        while let Some(&old) = found.get(searched) {
+        Ok(Findings { found: found.split_off(given), others })
+    }
+}
+
+/// Bounds the signatures that one search checks.
+#[derive(Default)]
+struct Verifier {
+    words: usize,
+    false_by: HashMap<Key, usize>,
+    has_run_out: bool,
+}
+
+impl Verifier {
+    /// Appends to `keys` each key that one of them has signed for, if it `matters`. Gives those, each with the use of the
+    /// key before it.
+    fn follow(
+        &mut self,
+        network: NetworkId,
+        said: &Said,
+        keys: &mut Vec<Key>,
+        matters: impl Fn(&Key) -> Result<bool, Error>,
+    ) -> Result<Vec<(Key, KeyUse)>, Error> {
+        let (mut moves, mut searched) = (Vec::new(), 0);
+        while let Some(&old) = keys.get(searched) {
             searched += 1;
-            for (signer, word, _) in said.get(&old).into_iter().flatten() {
-                let new = &word.new_key();
-                let false_so_far = false_by.entry(*signer).or_default();
-                if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
-                    others = Err(Gap::TooMuchToRead);
-                } else if !found.contains(new) {
-                    verified += 1;
-                    let is_proved = word.proved(self.network()).iter().any(|step| step.proof.old == old);
-                    if is_proved { found.push(*new) } else { *false_so_far += 1 }
+            for (signer, word) in said.get(&old).into_iter().flatten() {
+                let (new, false_so_far) = (word.new_key(), self.false_by.entry(*signer).or_default());
+                if keys.contains(&new) || !matters(&new)? {
+                    continue;
+                }
+                if self.words == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
+                    self.has_run_out = true;
+                    continue;
+                }
+                self.words += 1;
+                match word.proved(network).iter().find(|step| step.proof.old == old) {
+                    Some(step) => {
+                        keys.push(new);
+                        moves.push((new, step.used_as));
+                    }
+                    None => *false_so_far += 1,
                 }
             }
         }
-        Ok(Findings { found: found.split_off(given), others })
+        Ok(moves)
     }
 }
 
@@ -211,8 +248,8 @@ fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error
         .any(|new| new.key == *signer || new.chain.last() == Some(signer)))
 }
 
-/// By the old key: who has said so, what, and where in the log. They are not verified.
-type Said = HashMap<Key, Vec<(Key, Rc<Word>, Position)>>;
+/// By the old key: who has said so, and what. They are not verified.
+type Said = HashMap<Key, Vec<(Key, Rc<Word>)>>;
 
 /// What is left to read of a sponsor's facts, and below that sponsor.
 enum Unread {
@@ -223,7 +260,10 @@ enum Unread {
     Facts(Vec<Position>),
     /// Of such a one, only the first word on its own earlier keys counts.
     Member(Subtree),
-    OwnWord(std::vec::IntoIter<Position>),
+    OwnWord {
+        positions: std::vec::IntoIter<Position>,
+        may_be_more: bool,
+    },
     /// They take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
     InTurn(VecDeque<Unread>),
 }
@@ -316,11 +356,16 @@ impl<'a> Search<'a> {
                 let is_needed = !self.opened.contains(member);
                 let words =
                     if is_needed { Word::some_positions(self.view, member, most)? } else { Vec::new() };
-                *unread = Unread::OwnWord(words.into_iter());
+                *unread = Unread::OwnWord { may_be_more: words.len() >= most, positions: words.into_iter() };
                 Ok(true)
             }
-            Unread::OwnWord(positions) => {
-                let Some(at) = positions.next() else { return Ok(false) };
+            Unread::OwnWord { positions, may_be_more } => {
+                let Some(at) = positions.next() else {
+                    if *may_be_more {
+                        self.others = Err(Gap::TooMuchToRead);
+                    }
+                    return Ok(false);
+                };
                 let fact = self.view.read(at)?.fact;
                 if new_key_in(fact.body()) == Some(fact.author()) {
                     *unread = Unread::Facts(vec![at]);
@@ -332,7 +377,7 @@ impl<'a> Search<'a> {
                 let fact = self.view.read(at)?.fact;
                 if let Some(word) = Word::read(fact.body()).map(Rc::new) {
                     for step in word.steps() {
-                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone(), at));
+                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone()));
                     }
                 }
                 Ok(true)

@@ -6,4 +6,5 @@ pub(super) mod handover;
 pub(super) mod later_keys;
 pub(super) mod moving;
 pub(super) mod requests;
+mod revoked_here;
 pub(crate) mod rosters;

@@ -2,8 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::device::sign::consenting::new_guardians;
 use crate::device::{CallerError, Device, Error, Terms, WhenStale};
 use crate::fact::{Consent, Fact, Key, KeyUse, Role, Scope};
 use crate::ticket::{Request, WholeRequest};
@@ -31,6 +33,9 @@ pub struct RequestReview {
     pub revoked: Option<Key>,
     /// The keys that the request proves its device to have had, the latest first.
     pub earlier: Vec<Key>,
+    /// A new guardian that is revoked or cut off, or whose device has given it up. No such request is enrolled.
+    #[serde(default)]
+    pub fallen_guardian: Option<Key>,
 }
 
 impl RequestReview {
@@ -49,6 +54,11 @@ impl RequestReview {
         may_enroll.then_some(()).ok_or(CallerError::KnownKey(self.standing))
     }
 
+    /// Refuses a request with a [fallen guardian](Self::fallen_guardian).
+    pub fn check_guardians(&self) -> Result<(), CallerError> {
+        self.fallen_guardian.map_or(Ok(()), |key| Err(CallerError::FallenGuardian(key)))
+    }
+
     /// Refuses the request of a device whose earlier key is revoked, unless `even_if_revoked`.
     pub fn check_not_revoked(&self, even_if_revoked: bool) -> Result<(), CallerError> {
         self.revoked
@@ -64,7 +74,13 @@ impl Device {
         let trust = self.trust()?;
         let keys = Vec::from_iter(requests.iter().map(|whole| whole.request.consent.key));
         let (given_up, listings) = (self.given_up(&keys)?, listings(&trust, HashSet::from_iter(keys))?);
-        let review = |whole: &WholeRequest| {
+        let consents = requests.iter().map(|whole| &whole.request.consent);
+        let guardians: Vec<_> =
+            consents.map(|one| new_guardians(&trust, &one.key, &one.guardians)).try_collect()?;
+        let earlier = requests.iter().map(WholeRequest::earlier_keys).collect_vec();
+        let mut fallen = self.fallen_guardians(&guardians.concat().into_iter().unique().collect_vec())?;
+        fallen.extend(earlier.iter().flatten());
+        let review = |(whole, guardians, earlier): (&WholeRequest, &[Key], Vec<Key>)| {
             let key = whole.request.consent.key;
             let (old, inherits, since) = last_known_as(&trust, whole)?;
             let mut revoked = None;
@@ -79,13 +95,14 @@ impl Device {
                 keeps_key: whole.keeps_key,
                 is_given_up: given_up.contains(&key),
                 listed_in: listings.get(&key).cloned().unwrap_or_default(),
-                earlier: whole.earlier_keys(),
+                fallen_guardian: guardians.iter().find(|key| fallen.contains(key)).copied(),
+                earlier,
                 old,
                 inherits,
                 revoked,
             })
         };
-        requests.iter().map(review).collect()
+        itertools::izip!(requests, guardians, earlier).map(review).collect()
     }
 
     /// Refuses a key that has been enrolled before, or that a roster lists already. Every way to enroll does the same, so
@@ -158,15 +175,12 @@ impl Device {
             requests.iter().find(|whole| whole.request.consent == *consent).cloned().unwrap_or_else(bare)
         };
         let reviews = self.review_requests(&Vec::from_iter(keys.iter().map(request_of)))?;
-        let mut guardians = Vec::new();
-        for ((consent, terms), review) in keys.iter().zip(reviews) {
+        for ((_, terms), review) in keys.iter().zip(reviews) {
             review.check_not_revoked(terms.even_if_revoked)?;
             review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
-            if review.standing == Standing::Unknown {
-                guardians.extend(consent.guardians.keys.iter().copied());
-            }
+            review.check_guardians()?;
         }
-        self.check_guardians(&guardians)
+        Ok(())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, KeyUse, RescueProof, Role};
 use meetsync::ticket::{Request, WholeRequest};
-use meetsync::{MoveRisk, Standing, Terms, WhenStale};
+use meetsync::{CallerError, Error, MoveRisk, Standing, Terms, WhenStale};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 
@@ -26,6 +26,19 @@ fn moved(root: &Member, old: &Member, used_as: KeyUse, facts: &[Fact]) -> (Phone
     let whole = request(root, &[old, &new], used_as);
     phone.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway).unwrap();
     (phone, new.key())
+}
+
+#[test]
+fn the_key_that_a_request_gives_up_is_not_enrolled_as_its_guardian() {
+    let [root, ..] = roots();
+    let (old, new) = (root.enroll("old", Role::Device, "n"), Member::without_chain("new", &root.charter));
+    let mut whole = request(&root, &[&old, &new], KeyUse::Member);
+    whole.request.consent =
+        Consent::sign(&new.secret, root.charter.id(), root.key(), Guardians::new(vec![old.key()], 1))
+            .unwrap();
+    let phone = Phone::caught_up(&root).holding(&[old.enrollment()]);
+    let enrolled = phone.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway);
+    assert!(matches!(enrolled, Err(Error::Caller(CallerError::FallenGuardian(key))) if key == old.key()));
 }
 
 #[test]

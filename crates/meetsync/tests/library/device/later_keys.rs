@@ -64,3 +64,18 @@ fn a_devices_word_is_found_without_going_through_the_teams_that_have_none() {
     let reads = disk.reads_during(|| assert_eq!(device.later_keys(old.key()).unwrap().keys, [new.key()]));
     assert!(reads < 1500, "{reads} reads");
 }
+
+#[test]
+fn a_revoked_devices_own_word_behind_many_others_is_found_or_owned_up_to() {
+    let [root, ..] = roots();
+    let [old, new] = ["old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
+    for others in [0, 7, 8, 300] {
+        let phone = Phone::caught_up(&root);
+        let mut facts = vec![old.enrollment(), new.enrollment()];
+        let apps = (0..=others).map(|n| new.enroll(&format!("app {n}"), Role::Subkey, "n")).collect_vec();
+        facts.extend(apps.windows(2).map(|pair| word(&phone, &new, &pair[0], pair[1].key(), pair[1].key())));
+        facts.push(word(&phone, &new, &old, new.key(), new.key()));
+        let replaced = phone.holding(&facts).holding(&[root.revoke(&new)]).replaced_keys().unwrap();
+        assert_eq!(replaced.keys.len(), usize::from(replaced.is_complete), "behind {others}");
+    }
+}

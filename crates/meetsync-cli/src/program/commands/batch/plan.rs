@@ -74,6 +74,11 @@ impl Plan {
                 plan.leave_out(&entry.row, why.into());
             } else if known.standing == Standing::Unknown && !review.is_new(entry.row.team.as_ref()) {
                 plan.leave_out(&entry.row, format!("its key {}", describe::NOT_NEW));
+            } else if let Some(guardian) = review.fallen_guardian {
+                let why = format!(
+                    "its guardian {guardian:.16} is revoked, cut off or replaced; have it join again without that one"
+                );
+                plan.leave_out(&entry.row, why);
             } else if known.standing == Standing::Unknown {
                 // It was listed before its enrollment, by an admin or by a run that was cut short.
                 match entry.row.team.as_ref().filter(|_| taken_off.contains(&known.key)) {

@@ -127,7 +127,7 @@ export const staleNote = ({ stale }) =>
 const GAPS = {
   not_kept: "keeps only some scopes",
   not_caught_up: "has not caught up",
-  cut_off: "has been compacted or repaired, and may lack what is cut off",
+  cut_off: "has been compacted or repaired, or caught up after an admin fell, and may lack what is cut off",
 };
 
 // Goes with a list of `what` the device holds.

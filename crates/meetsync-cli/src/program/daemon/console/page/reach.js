@@ -83,7 +83,7 @@ async function laterKeys(key) {
       banner(
         "warn",
         "This device does not hold all facts, or could not read them",
-        "It may have a new key that is not named here. Ask a whole device that has caught up.",
+        "It may have a new key that is not named here. Ask the whole device with the oldest store.",
       ),
   ];
 }
