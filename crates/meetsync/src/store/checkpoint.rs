@@ -46,7 +46,7 @@ impl Store {
             return Ok(None);
         }
         let (last, earlier) = view.log.checksums_before(end)?;
-        view.check().map(|()| Some(format!("{lineage}-{earlier:x}-{last:x}-{end:x}")))
+        super::unless_rewritten(view.check().map(|()| format!("{lineage}-{earlier:x}-{last:x}-{end:x}")))
     }
 
     /// Whether the store still holds all that it held at `checkpoint`.

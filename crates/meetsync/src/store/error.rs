@@ -6,7 +6,7 @@ pub enum StoreError {
     /// Something that was written came back changed. A read that fails says nothing of that: it is [`Self::Io`].
     #[error("the store is damaged: {0}")]
     Damaged(String),
-    /// A compaction or a repair has moved the records. Only a meeting holds positions for long enough to mind.
+    /// A compaction or a repair has moved the records. It cuts a meeting. Other work is dropped, or begun again.
     #[error("{}", Self::REWRITTEN)]
     Rewritten,
     #[error("the disk is full")]
@@ -65,6 +65,14 @@ impl From<io::Error> for StoreError {
 pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(StoreError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Gives `None` for work that a compaction has overtaken.
+pub fn unless_rewritten<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StoreError::Rewritten) => Ok(None),
         result => result.map(Some),
     }
 }

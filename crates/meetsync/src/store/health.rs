@@ -1,7 +1,7 @@
 //! Tracks whether the store is damaged. Once any read finds damage, the store answers nothing until it has
 //! been repaired.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
@@ -35,6 +35,7 @@ pub struct Health {
     pub whole_since: Generation,
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
+    is_compacted: AtomicBool,
     on_damage: OnceLock<DamageHandler>,
     is_silent: bool,
     /// A failed read has cut a meeting, and nobody has looked since whether the whole log does.
@@ -58,7 +59,7 @@ impl Health {
 
     /// Makes every view of this generation fail, since its positions mean nothing in the next.
     pub fn invalidate(&self) {
-        let _ = self.damage.set("it was compacted during this call; try again".into());
+        self.is_compacted.store(true, Ordering::Release);
     }
 
     pub fn on_damage(&self, handler: DamageHandler) {
@@ -70,6 +71,9 @@ impl Health {
     }
 
     pub fn check(&self) -> Result<()> {
+        if self.is_compacted.load(Ordering::Acquire) {
+            return Err(StoreError::Rewritten);
+        }
         self.damage().map_or(Ok(()), |what| Err(StoreError::Damaged(what.clone())))
     }
 

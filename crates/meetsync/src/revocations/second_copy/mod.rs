@@ -28,7 +28,7 @@ use super::home::Stake;
 use super::{CopyEntry, CopyFile, HomeRecord, Origin};
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Clock, Disk};
-use crate::store::{Generation, Position, Record, Result, Store, StoreError, View};
+use crate::store::{Generation, Position, Record, Result, Store, StoreError, View, unless_rewritten};
 
 /// How many revocations are copied at once. It bounds the memory, and what a start reads.
 const KEYS_PER_BATCH: usize = 512;
@@ -199,7 +199,7 @@ impl SecondCopy {
         // Damage to the store is no failure of the disk, and its repair is what comes next.
         self.stalled.store(result.is_err() && view.check().is_ok(), Ordering::Relaxed);
         store.notify();
-        result.map(|()| true)
+        unless_rewritten(result).map(|_| true)
     }
 
     /// Copies all that the store holds and the copy may lack, such as the revocations of a call that died. Otherwise
@@ -212,7 +212,7 @@ impl SecondCopy {
         };
         let filled = self.fill_all(store, state, &view);
         self.note_work(state);
-        filled
+        unless_rewritten(filled).map(drop)
     }
 
     fn fill_all(&self, store: &Store, state: &mut CopyState, view: &View) -> Result<()> {
@@ -278,7 +278,7 @@ impl SecondCopy {
             state.unread_before = end;
             attempt(state)
         });
-        if let Err(error) = copied {
+        if let Err(error) = unless_rewritten(copied) {
             tracing::error!(%error, "could not write the second copy of the revocations");
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::appender::Appender;
-use super::error::{Result, unless_damaged};
+use super::error::{Result, unless_damaged, unless_rewritten};
 use super::index::SortedTable;
 use super::log::Position;
 use super::manifest::Manifest;
@@ -71,7 +71,11 @@ impl Store {
         let drops_any = self.would_drop_any(&old, keep, |done, all| {
             searched = done / SEARCH_SPEED;
             progress(searched, all)
-        })?;
+        });
+        let Some(drops_any) = unless_rewritten(drops_any)? else {
+            drop(old);
+            return self.compact(is_needed, progress);
+        };
         if !drops_any {
             return Ok(Compaction { kept_facts: old.len(), dropped_facts: 0, freed_bytes: 0 });
         }
