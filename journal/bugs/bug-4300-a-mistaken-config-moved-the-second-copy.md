@@ -14,6 +14,16 @@ Tests: `test_mistaken_config.py`.
 
 It costs one sync for each move, and no refusal in plain use. Deleting `config.toml` no longer moves the copy back. A stopped device that has been given the former folder loses its seal, and needs a second witness.
 
-**Open.** The seal stays if the former folder takes no write, since a dying card is a reason to move; the start then warns. It also stays if the device's folder was copied or renamed since its last start, since the original may still use it. The marked test shows that case. Blanking it there too was not tried. A setting that is really removed, or an empty file, moves the copy, and a restore of the whole disk can then lose what came later.
+The fix bred [bug 4460](bug-4460-a-lost-config-and-a-missing-card.md), and one refusal: a repeated `keep` whose last value is narrower now stops `import` and `compact`, as a single one does.
 
-`test_an_emptied_file` is marked too. An empty file is also what is left when its only setting is removed. The fix bred [bug 4460](bug-4460-a-lost-config-and-a-missing-card.md), and one refusal: a repeated `keep` whose last value is narrower now stops `import` and `compact`, as a single one does.
+## An emptied file, and a renamed device
+
+Both are fixed, and their tests are unmarked. An empty `config.toml` counts as a lost one. The former folder's seal is also blanked after the device's folder was renamed or copied.
+
+**Cost.** Whoever removes the file's only setting must leave a `#` in it to move the copy back. A copy of a device that starts with another second folder costs its stopped original a second witness.
+
+## What is left
+
+The seal stays if the former folder takes no write; the start then warns. Let the whole disk then be put back to an image from before the move, and the card work again. Every byte that the device can find is as if it had never moved. Only a refusal to leave such a card would prevent that, and its cure, to give the card up, leaves the same bytes.
+
+A setting that is really removed moves the copy into the device's folder, and a restore of all that can then lose what came later, as on any device without the setting.

@@ -22,7 +22,8 @@ const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 const WITHOUT_REVOCATIONS: [&str; 8] =
     [SEAL, MOVING, LAST_PATH, "acknowledged", "at-rest", "awaited", "dropped-keys", "given-up"];
 const MOVING: &str = "moving";
-/// The path under which a folder was last in use. It shows that the host has moved the folder itself.
+/// The path under which a folder was last in use. It shows that the host has moved the folder itself. The paths from which
+/// it was moved before follow, each after a zero byte.
 const LAST_PATH: &str = "last-path";
 /// An app that is restored on a new phone has a new path and no second folder, and nobody can delete a file for it.
 const IS_PHONE: bool = cfg!(any(target_os = "android", target_os = "ios"));
@@ -96,13 +97,13 @@ fn follow(
         let mut has_taken = false;
         for former in barred.iter().chain(&pointed).dedup().filter(|former| former.folder != place) {
             // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
-            let has_come_here = || match last_path(place)? {
+            let has_come_here = || match &paths_to_match(place, former)?[..] {
                 _ if barred.as_ref() != Some(former) => Ok(true),
-                Some(last) => Ok(resolved(&last) == former.folder),
                 // Release 0.2.0 leaves none.
-                None if !former.is_expected => Ok(true),
-                None => Ok(pointed.as_ref().is_some_and(|it| it.folder == place)
+                [] if !former.is_expected => Ok(true),
+                [] => Ok(pointed.as_ref().is_some_and(|it| it.folder == place)
                     && Seal::are_of_one_run(store, &**second)),
+                paths => Ok(paths.iter().any(|path| resolved(path) == former.folder)),
             };
             has_taken |= take_named(former, has_come_here, pointer, second, place)
                 .map_err(|error| refusal(&former.folder, place, pointer, &error))?;
@@ -139,9 +140,14 @@ fn follow(
     } else if place != default {
         // All has arrived, so this may be left to a later start.
         let tidy = || -> Result<()> {
-            let marked = pointer.marked(&place).into_os_string();
-            if last_path(&place).ok().flatten().is_none_or(|last| last.as_os_str() != marked) {
-                files::replace(&*second, LAST_PATH, marked.as_bytes())?;
+            let (marked, mut paths) = (pointer.marked(&place), paths_of(&place).unwrap_or_default());
+            if paths.first().is_none_or(|last| last.as_os_str() != marked.as_os_str()) {
+                // If it is a copy, the original may go on under those paths.
+                if !paths.first().is_some_and(|last| files_in(last).is_ok_and(|names| names.is_empty())) {
+                    paths.clear();
+                }
+                let paths = [&marked].into_iter().chain(&paths).unique().map(|it| it.as_os_str().as_bytes());
+                files::replace(&*second, LAST_PATH, &paths.collect_vec().join(&0))?;
             }
             if barred.is_some() && pointer.returning().is_dir() {
                 empty(&pointer.returning()).and_then(|()| fs::remove_dir(pointer.returning()))?;
@@ -165,7 +171,9 @@ fn require_volume(former: &FormerPlace, pointer: &Pointer, place: &Path) -> io::
     let has_left_it = |last: PathBuf| {
         Volume::marked_in(&last) == *volume && [resolved(&last), resolved(place)].contains(folder)
     };
-    if volume.as_ref().is_none_or(Volume::is_mounted) || last_path(place)?.is_some_and(has_left_it) {
+    if volume.as_ref().is_none_or(Volume::is_mounted)
+        || paths_to_match(place, former)?.into_iter().any(has_left_it)
+    {
         return Ok(());
     }
     Err(io::Error::other(format!("the second copy was in {}: {}", folder.display(), not_there(pointer))))
@@ -244,8 +252,8 @@ fn take_named(
     }
     let has_taken = take_files(&former.folder, &names, true, second, place)?;
     // A card that takes no more writes is a reason to move, so it must not stop that.
-    if former.is_expected
-        && let Err(error) = blank_seal(&former.folder)
+    if (former.is_expected || has_taken)
+        && let Err(error) = retire(&former.folder)
     {
         tracing::warn!(%error, folder = %former.folder.display(), "could not retire the former folder of the second copy; never start this device with it again");
     }
@@ -253,16 +261,22 @@ fn take_named(
 }
 
 /// A restore brings back the setting that names `former`, whose seal would then vouch that nothing has been forgotten.
-fn blank_seal(former: &Path) -> io::Result<()> {
-    let blank = || {
-        let seal = fs::File::options().write(true).open(former.join(SEAL))?;
+/// Its earlier paths go too, since a later folder may get one of them.
+fn retire(former: &Path) -> io::Result<()> {
+    let cut = |name: &str, len: u64| {
+        let file = fs::File::options().write(true).open(former.join(name))?;
         let _lock = Folder::lock(former)?;
-        seal.set_len(0).and_then(|()| seal.sync_all())
+        file.set_len(len).and_then(|()| file.sync_all())
     };
-    match blank() {
-        // Another device that has the folder open has put its own seal there.
+    let cut_if_own = |name, len| match cut(name, len) {
+        // Another device that has the folder open has put its own files there.
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock) => Ok(()),
         done => done,
+    };
+    cut_if_own(SEAL, 0)?;
+    match &paths_of(former)?[..] {
+        [last, _, ..] => cut_if_own(LAST_PATH, last.as_os_str().len() as u64),
+        _ => Ok(()),
     }
 }
 
@@ -271,10 +285,22 @@ fn not_there(pointer: &Pointer) -> io::Error {
     io::Error::other(format!("it is not there. Mount its volume, or delete {files} if it is gone for good"))
 }
 
-fn last_path(folder: &Path) -> io::Result<Option<PathBuf>> {
+/// Those under which `former` may name `folder`. Only a backup from before the device was moved names an earlier one.
+fn paths_to_match(folder: &Path, former: &FormerPlace) -> io::Result<Vec<PathBuf>> {
+    let mut paths = paths_of(folder)?;
+    if former.is_expected {
+        paths.truncate(1);
+    }
+    Ok(paths)
+}
+
+/// The latest first.
+fn paths_of(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read(folder.join(LAST_PATH)) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        bytes => Ok(Some(OsStr::from_bytes(&bytes?).into())),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        bytes => Ok(bytes?.split(|byte| *byte == 0).map(|path| OsStr::from_bytes(path).into()).collect()),
     }
 }
 

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 CONFIG = 'find_peers = false\nnever_restored = "../card"\n'
@@ -52,7 +51,6 @@ class MistakenConfig(ProcessTest):
     def test_a_lost_file(self):
         self.assert_it_remembers(None)
 
-    @known_issue(4300, "'trusted' != 'revoked'")
     def test_an_emptied_file(self):
         self.assert_it_remembers("")
 
@@ -64,7 +62,6 @@ class MistakenConfig(ProcessTest):
     def test_a_folder_that_was_given_up_does_not_let_the_thief_vouch_for_itself(self):
         self.assert_the_card_vouches_no_more("depot")
 
-    @known_issue(4300, "the thief is trusted")
     def test_nor_does_one_that_was_given_up_in_a_renaming(self):
         self.assert_the_card_vouches_no_more("renamed")
 

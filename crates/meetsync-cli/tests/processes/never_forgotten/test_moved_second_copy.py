@@ -103,7 +103,6 @@ class MovedSecondCopy(ProcessTest):
         self.assertTrue(pointer.read_text().endswith("/first"))
         self.assertIn("Mount its volume", root.run("status").stderr)
 
-    @known_issue(4442, "it is not there")
     def test_a_backup_from_before_both_folders_were_moved_starts(self):
         root, _, _ = self.root_with_a_place()
         shutil.copytree(root.dir, self.home / "backup")
@@ -115,6 +114,18 @@ class MovedSecondCopy(ProcessTest):
         shutil.copytree(self.home / "backup", root.dir)
         started = root.run("list", "teams")
         self.assertNotEqual(started.returncode, ERROR, started.stderr)
+
+    def test_a_moved_folder_does_not_pass_for_a_later_one_under_its_old_path(self):
+        root, thief, _ = self.root_with_a_place()
+        (self.home / "first").rename(self.home / "second")
+        for place in "../second", "../first":
+            self.keep_it_in(root, place)
+            root.ok("list", "teams")
+        root.ok("revoke", thief.key, "--yes")
+        (self.home / "first").rename(self.home / "unmounted")
+        root.dir = root.dir.rename(self.home / "renamed")
+        self.keep_it_in(root, "../second")
+        self.assertIn("Mount its volume", root.run("status").stderr)
 
     def root_with_a_place(self):
         root = self.founder()
