@@ -1,13 +1,24 @@
-# Bug 4350: `declare-current` still confirms some old stores
+# Bug 4350: `declare-current` still confirmed some old stores
 
-**Found by** [an independent check](../store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Open.**
+**Found by** [an independent check](../store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Fixed.**
 
-A backup that lacks a removal is restored as the field guide says, and the operator wrongly says that the folder was only moved. The store becomes a witness in these cases:
+A backup that lacks a removal is restored as the field guide says, and the operator wrongly says that the folder was only moved. The store became a witness in these cases:
 
 - **It is restored twice.** The first start noted the loss in the manifest, and set the second folder's `acknowledged` back. The second restore erases that note.
 - **It is from before a `provision` or a wipe.** The second folder then speaks of another store, which counts for nothing.
 - **`never_restored` changes at that start.** `acknowledged` does not follow the second copy.
 
-Before that fix, every such backup was confirmed. `test_it_is_restored_twice` and `test_it_is_from_before_a_provisioning` are marked.
+Reading found a fourth: a backup of a running device may have a whole commit beyond its head. A start acknowledged that in the second folder before it looked there.
 
-**No fix was built,** and none is ruled out. The second folder could keep the note of a loss until that is mended, and take it along in a move. Another store's id could count as a loss in a store that has not caught up. That needs an acknowledgement at each start, or a folder that is moved right after `provision` would pass for damaged.
+## Fix
+
+All of it is in `store/old_copy.rs`, with no new file on disk.
+
+- A start leaves an acknowledgement that shows a loss. Only a commit, or the loss's mending, replaces it.
+- A store that is a copy has lost facts if the acknowledgement is of another store, or does not fit its open segment. Any other store puts its own there at its start.
+- A move takes it along. If both folders have one, that stays which says more against the store.
+
+The tests are in `test_declared_with_a_loss.py`. The two marked ones are unmarked, and two new ones were seen to fail.
+
+**Cost.** At most one write of 24 bytes at a start, and two syncs in a move. Whoever provisions under release 0.2.0, and copies the folder before this release has run on it again, needs `--handed-in-again` too.
+If the second folder is lost or put back as well, the operator's word is all there is, as before.

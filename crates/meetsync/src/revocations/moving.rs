@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::{CopyFile, HomeFile, Seal};
 use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved};
-use crate::store::{Result, files, remove_if_there};
+use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
 
 /// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
@@ -105,7 +105,7 @@ fn follow(
                     && Seal::are_of_one_run(store, &**second)),
                 paths => Ok(paths.iter().any(|path| resolved(path) == former.folder)),
             };
-            has_taken |= take_named(former, has_come_here, pointer, second, place)
+            has_taken |= take_named(store, former, has_come_here, pointer, second, place)
                 .map_err(|error| refusal(&former.folder, place, pointer, &error))?;
         }
         Ok(has_taken)
@@ -121,7 +121,7 @@ fn follow(
     } else {
         // A release that knows no pointer may have used it, whatever the pointer says.
         let has_moved = pointed.as_ref().is_none_or(|former| former.folder != place);
-        let take_default = || take_files(&default, &files_in(&default)?, has_moved, &second, &place);
+        let take_default = || take_files(store, &default, &files_in(&default)?, has_moved, &second, &place);
         has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))? && has_moved;
         let noted = if pointed == here { Ok(()) } else { pointer.write(&place) };
         noted.and_then(
@@ -234,6 +234,7 @@ fn unreadable(folder: &Path) -> Option<(PathBuf, io::Error)> {
 }
 
 fn take_named(
+    store: &dyn Disk,
     former: &FormerPlace,
     has_come_here: impl FnOnce() -> io::Result<bool>,
     pointer: &Pointer,
@@ -250,7 +251,7 @@ fn take_named(
     {
         return Err(not_there(pointer).into());
     }
-    let has_taken = take_files(&former.folder, &names, true, second, place)?;
+    let has_taken = take_files(store, &former.folder, &names, true, second, place)?;
     // A card that takes no more writes is a reason to move, so it must not stop that.
     if (former.is_expected || has_taken)
         && let Err(error) = retire(&former.folder)
@@ -325,6 +326,7 @@ fn list(folder: &Path) -> io::Result<Vec<String>> {
 ///
 /// A file that fails does not hold back the others, since the host may then give up the folder.
 fn take_files(
+    store: &dyn Disk,
     former: &Path,
     names: &[String],
     has_moved: bool,
@@ -348,7 +350,11 @@ fn take_files(
         Ok(second.sync_names()?)
     };
     let failures = names.iter().filter_map(|name| take(name).err()).collect_vec();
-    failures.into_iter().next().map_or(Ok(!names.is_empty()), Err)
+    failures.into_iter().next().map_or(Ok(()), Err)?;
+    if has_moved && !names.is_empty() {
+        carry_over_acknowledgement(store, &Folder::read_only(former)?, &**second)?;
+    }
+    Ok(!names.is_empty())
 }
 
 fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<()> {

@@ -56,9 +56,11 @@ impl Store {
         let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
         // A backup from an earlier release has no seal to show this. The sign lasts until the manifest is next written.
         // The second sign can be a false alarm, so it counts only at the upgrade.
-        if let Some(file) = unless_damaged(files::open(&*disk, MANIFEST))?
-            && (file.is_copy()? || (is_earlier && file.is_dated_ahead()?))
-        {
+        let is_copy = match unless_damaged(files::open(&*disk, MANIFEST))? {
+            Some(file) => file.is_copy()? || (is_earlier && file.is_dated_ahead()?),
+            None => false,
+        };
+        if is_copy {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
@@ -87,6 +89,8 @@ impl Store {
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
             has_earlier_format: has_earlier_format.into(),
             on_lost_rosters: Default::default(),
+            is_copy,
+            other_acknowledgement: None.into(),
         };
         store.claim_format(&manifest);
         store.unshare_files(&manifest, has_earlier_format);
@@ -153,19 +157,6 @@ impl Store {
             tracing::warn!(%error, "could not tidy up after a compaction");
         }
         Ok(loaded)
-    }
-
-    /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
-    fn notice_old_log(&self, manifest: &mut Manifest, appender: &Appender) -> Result<()> {
-        const WHAT: &str = "this store is an old copy, and lacks facts that it had acknowledged";
-        if Head::end_known_to(self.options.second_disk.as_deref(), manifest.id) > appender.end() {
-            tracing::warn!("{WHAT}, so it must catch up again");
-            self.with_reserve(|| manifest.update(&*self.disk, Manifest::note_loss))
-                .map_err(|_| damaged(WHAT))?;
-            *self.manifest_cache.write() = ManifestCache::of(manifest);
-            appender.acknowledge_no_more();
-        }
-        Ok(())
     }
 }
 

@@ -4,7 +4,6 @@ import shutil
 import unittest
 import zlib
 
-from known_issues import known_issue
 from test_lost_removals import LostRemoval
 
 
@@ -42,7 +41,6 @@ class DeclaredWithALoss(LostRemoval):
         shutil.rmtree(self.alma.dir / "store")
         shutil.copytree(backup, self.alma.dir / "store")
 
-    @known_issue(4350, "it is a witness")
     def test_it_is_restored_twice(self):
         backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
         self.sign(self.alma.key)
@@ -51,7 +49,6 @@ class DeclaredWithALoss(LostRemoval):
         self.restore(backup)
         self.assert_it_becomes_no_witness()
 
-    @known_issue(4350, "it is a witness")
     def test_it_is_from_before_a_provisioning(self):
         backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
         self.root.ok("snapshot", self.home / "snapshot")
@@ -59,6 +56,29 @@ class DeclaredWithALoss(LostRemoval):
         self.sign(self.alma.key)
         self.restore(backup)
         self.assert_it_becomes_no_witness()
+
+    def test_the_second_copy_moves_at_that_start(self):
+        backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
+        self.sign(self.alma.key)
+        self.restore(backup)
+        (self.alma.dir / "config.toml").write_text('never_restored = "../card"\n')
+        self.assert_it_becomes_no_witness()
+
+    def test_its_head_was_copied_before_its_last_commit(self):
+        earlier = shutil.copytree(self.alma.dir / "store", self.home / "earlier")
+        self.alma.sponsor("newcomer")
+        backup = shutil.copytree(self.alma.dir / "store", self.home / "backup")
+        for name in "head", "acknowledged":
+            shutil.copy(earlier / name, backup)
+        self.sign(self.alma.key)
+        self.restore(backup)
+        self.assert_it_becomes_no_witness()
+
+    def test_control_it_is_moved_just_after_a_provisioning(self):
+        self.root.ok("snapshot", self.home / "snapshot")
+        self.alma.ok("provision", self.home / "snapshot")
+        self.restore(shutil.copytree(self.alma.dir / "store", self.home / "backup"))
+        self.alma.ok("declare-current", "--yes")
 
 
 if __name__ == "__main__":

@@ -231,6 +231,7 @@ impl Seals {
             );
             store.mark_copied(view)?;
         }
+        store.notice_other_log(view, writing.is_copy)?;
         // The file is read through only if the store cannot speak for itself.
         let remembers = !store.needs_no_confirming() && self.copy_remembered && is_copy_whole()?;
         self.remembers.store(remembers, Ordering::Relaxed);

@@ -1,0 +1,64 @@
+//! Tells an old copy of the store from one that was only moved, by the second folder's [acknowledgement](super::head).
+//!
+//! One that shows a loss stays until a commit replaces it, or the loss is mended. So it shows the same if the copy is put
+//! back once more, which erases the manifest's note.
+
+use super::appender::Appender;
+use super::error::{Result, damaged};
+use super::head::Head;
+use super::manifest::Manifest;
+use super::{ManifestCache, Store, View};
+use crate::platform::Disk;
+
+const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had acknowledged";
+
+impl Store {
+    /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
+    pub(super) fn notice_old_log(&self, manifest: &mut Manifest, appender: &Appender) -> Result<()> {
+        let own = appender.head();
+        let other = Head::known_to(self.options.second_disk.as_deref()).filter(|known| *known != own);
+        if other.is_some_and(|other| other.store == own.store && other.end > own.end) {
+            tracing::warn!("{OLD_COPY}, so it must catch up again");
+            if !manifest.losses.is_unmended {
+                self.with_reserve(|| manifest.update(&*self.disk, Manifest::note_loss))
+                    .map_err(|_| damaged(OLD_COPY))?;
+                *self.manifest_cache.write() = ManifestCache::of(manifest);
+            }
+        }
+        *self.other_acknowledgement.lock() = other;
+        Ok(())
+    }
+
+    /// Notes a loss if this is a copy, and the second folder knows of another store, or of a log that went on otherwise.
+    /// A store that is no copy has rightly taken the other's place.
+    pub(crate) fn notice_other_log(&self, view: &View, has_broken_seal: bool) -> Result<()> {
+        let Some(other) = *self.other_acknowledgement.lock() else { return Ok(()) };
+        if self.has_unmended_loss() {
+            return Ok(());
+        }
+        if (self.is_copy || has_broken_seal) && !other.fits(&*self.disk, &self.manifest.lock())? {
+            tracing::warn!("{OLD_COPY}, so it must catch up again");
+            return self.mark_lost_facts(view);
+        }
+        self.replace_other_acknowledgement();
+        Ok(())
+    }
+
+    pub(super) fn replace_other_acknowledgement(&self) {
+        if self.other_acknowledgement.lock().take().is_some() {
+            self.appender.lock().iter().for_each(Appender::acknowledge_in_second_folder);
+        }
+    }
+}
+
+/// For a second copy that moves. Either folder may be the later one, so that acknowledgement stays which says more against
+/// the store on `disk`.
+pub fn carry_over_acknowledgement(disk: &dyn Disk, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
+    let Some(former) = Head::known_to(Some(from)) else { return Ok(()) };
+    let Ok((own, _)) = Head::read(disk) else { return Ok(()) };
+    let weight = |it: Head| (it.store == own.store && it.end > own.end, it.store != own.store, it.end);
+    match Head::known_to(Some(to)) {
+        Some(present) if weight(present) >= weight(former) => Ok(()),
+        _ => former.replace_acknowledgement(to),
+    }
+}
