@@ -38,8 +38,7 @@ pub fn conflicts(
 
 pub fn arrivals(device: &Device, after: u64, limit: usize) -> Result<Arrivals, Error> {
     let (facts, next) = device.trust()?.view().arrivals(after, limit)?.ok_or(CallerError::UnknownCursor)?;
-    device.ledger().settle_cursors();
-    Ok(Arrivals { facts, next })
+    Ok(Arrivals { facts, next: device.ledger().lasting_cursor(next) })
 }
 
 pub fn pending_facts(device: &Device) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {

@@ -144,7 +144,7 @@ impl Device {
     pub fn watch_from(&self, cursor: u64) -> Result<Watcher, Error> {
         self.check_process()?;
         let view = self.store().view()?;
-        let at = view.position_of(cursor)?.ok_or(CallerError::UnknownCursor)?;
+        let at = view.position_of_lasting(cursor)?.ok_or(CallerError::UnknownCursor)?;
         Ok(Watcher {
             device: self.clone(),
             place: Some((view.generation(), at)),
@@ -157,10 +157,7 @@ impl Device {
 impl Watcher {
     /// Where to go on from, once the events so far have been dealt with.
     pub fn cursor(&self) -> u64 {
-        if self.device.check_process().is_ok() {
-            self.device.0.ledger.settle_cursors();
-        }
-        self.cursor
+        self.device.check_process().map_or(self.cursor, |()| self.device.0.ledger.lasting_cursor(self.cursor))
     }
 
     /// Reads at most 1,024 new facts, however many are waiting. Damage is an event, not an error, and after

@@ -106,8 +106,13 @@ impl Ledger {
         write().unwrap_or(false)
     }
 
-    /// For a caller that is about to be given a cursor: one into the log's tail does not outlast a restart. On a disk with
-    /// no room that stays so.
+    /// What a caller gets for `cursor`, so that it outlasts a restart.
+    pub fn lasting_cursor(&self, cursor: u64) -> u64 {
+        self.settle_cursors();
+        self.store().view().and_then(|view| view.lasting_cursor(cursor)).ok().flatten().unwrap_or(cursor)
+    }
+
+    /// Writes the log's tail if the disk has room, since a restart changes the positions there.
     pub fn settle_cursors(&self) {
         let settle = || -> Result<()> {
             let (store, view) = (self.store(), self.store().view()?);

@@ -74,7 +74,6 @@ impl Device {
         };
         let answers_own_team =
             freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
-        self.0.ledger.settle_cursors();
         Ok(Status {
             network: self.network(),
             key: self.key(),
@@ -82,7 +81,7 @@ impl Device {
             facts: view.len() + 1,
             keep: self.keep(),
             pending_facts: view.count_pending()? as u64,
-            cursor: view.cursor_at(view.end())?,
+            cursor: self.0.ledger.lasting_cursor(view.cursor_at(view.end())?),
             caught_up: self.store().is_caught_up(),
             confirmed: self.store().is_confirmed(),
             fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),

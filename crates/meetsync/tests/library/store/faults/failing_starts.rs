@@ -7,6 +7,7 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Intake, Platform};
+use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give, settings};
@@ -249,7 +250,6 @@ fn such_a_start_goes_on_once_the_disk_takes_writes_and_has_lost_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownCursor")] // Known issue: bug 2030.
 fn a_cursor_from_a_full_disk_outlasts_a_restart() {
     let net = Network::new();
     let tablet = Tablet::new(&net, &net.teams[20][4], &[], settings());
@@ -257,4 +257,40 @@ fn a_cursor_from_a_full_disk_outlasts_a_restart() {
     give(&tablet.device, &[net.root.revoke(&net.teams[1][3])]);
     let cursor = tablet.device.status().unwrap().cursor;
     tablet.restart().device.watch_from(cursor).unwrap();
+}
+
+/// Takes a cursor after each of so many revocations on a full disk, and reads on from each.
+fn assert_cursors_last(count: usize) {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], settings());
+    tablet.store.fill_up();
+    let stolen = net.teams[..20].iter().flat_map(|team| &team[1..]).take(count);
+    let revocations = Vec::from_iter(stolen.map(|member| net.root.revoke(member)));
+    let cursors = Vec::from_iter(revocations.chunks(1).map(|one| {
+        give(&tablet.device, one);
+        tablet.device.status().unwrap().cursor
+    }));
+    assert!(cursors.len() == count && cursors.is_sorted());
+    let read_on = |device: &Device| {
+        for (place, cursor) in cursors.iter().enumerate() {
+            assert_eq!(device.arrivals(*cursor, count).unwrap().facts, revocations[place + 1..]);
+        }
+    };
+    for _ in 0..2 {
+        read_on(&tablet.device);
+        tablet = tablet.restart();
+        read_on(&tablet.device);
+        tablet.store.make_room();
+    }
+}
+
+#[test]
+fn such_cursors_skip_and_repeat_nothing() {
+    assert_cursors_last(64);
+}
+
+#[test]
+#[should_panic(expected = "UnknownCursor")] // Known issue: bug 2030.
+fn nor_do_those_after_many_revocations() {
+    assert_cursors_last(65);
 }
