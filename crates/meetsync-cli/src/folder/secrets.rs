@@ -4,7 +4,7 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,6 +88,25 @@ impl DeviceFolder {
     /// Whether the key is known to be encrypted, and this process cannot get its passphrase.
     pub fn lacks_passphrase(&self) -> bool {
         !passphrase::has_source() && matches!(self.own_key_file(), Ok((KeyFile::Encrypted(..), _)))
+    }
+
+    /// Whether the key is encrypted, and the passphrase file does not open it. A try is slow, so there is another only once
+    /// either file has changed.
+    pub fn has_wrong_passphrase_file(&self) -> bool {
+        type Version = (u64, u64, i64, i64);
+        static LAST_TRY: Mutex<Option<([Option<Version>; 2], bool)>> = Mutex::new(None);
+        let Some(file) = passphrase::lasting_file() else { return false };
+        let versions = [file, self.path.join(SECRET_KEY)]
+            .map(|path| fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())));
+        let is_wrong = || match self.own_key_file() {
+            Ok((key @ KeyFile::Encrypted(..), _)) => {
+                key.open_with(passphrase::from_file().and_then(|given| given.ok()).as_ref()).is_none()
+            }
+            _ => false,
+        };
+        let last = &mut *LAST_TRY.lock();
+        last.take_if(|(tried, _)| *tried != versions);
+        last.get_or_insert_with(|| (versions, is_wrong())).1
     }
 
     /// The request that the present key has made, if there is one that can be understood.

@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, IsTerminal, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::termios::{LocalModes, OptionalActions, tcgetattr, tcsetattr};
 use zeroize::Zeroizing;
@@ -35,7 +35,12 @@ pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> 
 
 /// Whether it can be asked for again. A pipe gives it only once.
 pub(crate) fn has_source() -> bool {
-    std::env::var_os(FILE).map_or_else(|| io::stdin().is_terminal(), |file| Path::new(&file).is_file())
+    std::env::var_os(FILE).map_or_else(|| io::stdin().is_terminal(), |_| lasting_file().is_some())
+}
+
+/// The passphrase file, unless it is a pipe.
+pub(crate) fn lasting_file() -> Option<PathBuf> {
+    std::env::var_os(FILE).map(PathBuf::from).filter(|file| file.is_file())
 }
 
 pub(crate) fn from_file() -> Option<Result<Passphrase, KeyError>> {

@@ -94,7 +94,6 @@ class Agents(ProcessTest):
             refusal = tablet.run("join", self.root.ok("invite")["invitation"], "--yes")
         self.assertEqual((refusal.returncode, tablet.key, tablet.daemon.poll()), (ERROR, old, None))
 
-    @known_issue(4302, "a move would end it")
     def test_a_daemon_knows_that_its_passphrase_file_is_out_of_date(self):
         with self.with_passphrase():
             self.root.ok("key", "--passphrase")

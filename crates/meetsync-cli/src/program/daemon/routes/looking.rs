@@ -63,7 +63,8 @@ pub async fn status(State(node): Shared) -> Reply {
             device: node.device.status()?,
             listen: node.listen,
             unmet_peers: node.listen.map(|_| node.peers.listed.unmet()).unwrap_or_default(),
-            lacks_passphrase: node.folder.lacks_passphrase(),
+            lacks_passphrase: node.folder.lacks_passphrase()
+                || (node.listen.is_some() && node.folder.has_wrong_passphrase_file()),
             maintaining: maintenance::is_under_way(node),
             conflicts: Conflicts { conflicts, more_conflicts: next.map(cursor_text) },
         })
