@@ -10,7 +10,7 @@ A station imported the urgent code of a tablet that was enrolled since its last 
 
 **Rejected.** Sending only what was handed in here: nothing records that over a restart, and a courier may bring the orphan in a meeting. Sending only what a trusted admin has signed: a paper is signed by the unknown key itself.
 
-The first version also sent the revocation of a cut-off key by a signer on that dead chain, which `test_modem.py` forbids. That one still waits for a live enrollment, so a hearer that alone knows a second sponsor gets it only in a meeting.
+The first version also sent the revocation of a cut-off key by a signer on that dead chain, which `test_modem.py` forbade. Holding it back was [bug 5053](bug-5053-a-radio-holds-back-a-cut-off-key.md).
 
 **Tests.** `a_radio_sends_a_revocation_whose_enrollment_only_the_hearer_holds`, `revocations_of_made_up_keys_get_one_turn_in_eight_…` and `a_tablets_made_up_subkeys_are_never_sent_…`.
 

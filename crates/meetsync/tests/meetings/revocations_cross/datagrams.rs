@@ -498,6 +498,47 @@ fn assert_an_earlier_one_goes_whole(max_bytes: usize) {
     assert_eq!(revoked_within(ALL_TURNS, &mut radio, &hearer, &[stolen]), 1, "it never went whole");
 }
 
+/// Only the hearer knows of the handover.
+fn assert_it_is_sent_beside_its_sponsors_fall(is_fall_first: bool, revoker: fn(&Network) -> &Member) {
+    let net = Network::new();
+    let stolen = net.teams[0][4].clone();
+    let copy = net.enroll_again(&net.teams[1][0], &stolen, Role::Device);
+    let hearer = net.device(&net.teams[2][3], &[copy.enrollment(), net.depose(0)]);
+    let station = net.device(&net.teams[3][3], &[]);
+    let (mut radio, mut news) =
+        (station.broadcast(235).unwrap(), [net.revoke(revoker(&net), &stolen), net.depose(0)]);
+    news.rotate_left(is_fall_first.into());
+    give(&station, &news[..1]);
+    radio.next_turn().unwrap();
+    give(&station, &news[1..]);
+    assert_eq!(revoked_within(ALL_TURNS, &mut radio, &hearer, &[stolen]), 1, "it is never sent");
+    sending_turns(&mut radio, ALL_TURNS);
+    assert!(sending_turns(&mut radio, ALL_TURNS).is_empty(), "it is sent for ever");
+    give(&station, &[copy.enrollment()]);
+    let late = net.device(&net.teams[2][2], &[copy.enrollment(), net.depose(0)]);
+    assert_eq!(
+        revoked_within(1, &mut radio, &late, &[copy]),
+        1,
+        "its live enrollment does not bring it back"
+    );
+}
+
+#[test]
+fn a_radio_sends_a_live_signers_revocation_of_a_cut_off_key() {
+    assert_it_is_sent_beside_its_sponsors_fall(true, |net| &net.root);
+}
+
+#[test]
+fn and_goes_on_repeating_it_if_the_key_is_cut_off_later() {
+    assert_it_is_sent_beside_its_sponsors_fall(false, |net| &net.root);
+}
+
+#[test]
+#[should_panic(expected = "it is never sent")] // Known issue: bug 5053.
+fn and_sends_that_of_the_fallen_sponsor() {
+    assert_it_is_sent_beside_its_sponsors_fall(true, |net| &net.teams[0][0]);
+}
+
 fn assert_either_order_outlasts_a_second_sponsor(net: &Network, revoker: &Member) {
     let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
     let sender = net.device(&net.teams[1][3], &[net.revoke(revoker, tablet), net.depose(0)]);

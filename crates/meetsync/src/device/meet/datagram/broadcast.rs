@@ -61,6 +61,8 @@ pub struct Broadcast {
 struct Timer {
     first_subtree: Subtree,
     is_orphan: bool,
+    /// A key that is cut off joins the orphans only once.
+    was_orphan: bool,
     substitute: Option<Vec<u8>>,
     doublings: u32,
     /// `None` once it has stopped.
@@ -155,7 +157,13 @@ impl Broadcast {
             if timer.overheard >= Some(timer.enough_overheard) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
             } else if !timer.is_orphan && !view.is_enrolled(&key)? {
-                (timer.due, timer.awaits_enrollment) = (None, true);
+                match place_of_orphan(&trust, &key)?.filter(|_| !timer.was_orphan) {
+                    Some(place) => {
+                        self.orphans.places.insert(0, place.clone());
+                        (timer.first_subtree, timer.is_orphan, timer.was_orphan) = (place, true, true);
+                    }
+                    None => (timer.due, timer.awaits_enrollment) = (None, true),
+                }
             } else if let Some(bytes) = timer.next_piece(&self.device, &view, &key, self.max_bytes)? {
                 if timer.unsent.is_empty() {
                     timer.back_off(self.turn, &mut self.random);
@@ -235,11 +243,13 @@ impl Broadcast {
             let (doublings, due) = (DOUBLINGS.min(place), self.turn + 1 + u64::from(place));
             let first_subtree =
                 of_orphan.or(view.first_subtree(key)?).unwrap_or_else(|| Subtree::from_iter([*key]));
+            let was_orphan = is_orphan || self.timers.get(key).is_some_and(|it| it.was_orphan);
             self.timers.insert(
                 *key,
                 Timer {
                     first_subtree,
                     is_orphan,
+                    was_orphan,
                     substitute,
                     doublings,
                     due: Some(due),

@@ -81,10 +81,6 @@ pub fn place_of_orphan(trust: &Trust, key: &Key) -> Result<Option<Subtree>> {
         return Ok(None);
     }
     let Some(fact) = view.revocation(key)? else { return Ok(None) };
-    // The revocation that has cut that chain off is sent in its place.
-    if view.first_subtree(key)?.is_some_and(|chain| chain.contains(&fact.author())) {
-        return Ok(None);
-    }
     let Some(above) = view.first_subtree(&fact.author())? else {
         return Ok(Some(Subtree::from_iter([STRANGERS, *key])));
     };
