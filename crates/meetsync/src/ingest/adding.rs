@@ -155,6 +155,9 @@ impl Ledger {
                 Err(refusal) => Intake::Refused(refusal.clone()),
             });
         }
+        if are_own {
+            commit_builder.transaction.claim_decisions();
+        }
         for (fact, intake) in checked.iter().zip(&mut intakes) {
             if let (Ok(fact), Intake::Pending) = (fact, &intake) {
                 *intake = commit_builder.settle(fact)?;

@@ -10,9 +10,17 @@ pub(crate) struct LatestDecisions {
     pub membership: Option<(Position, Subtree)>,
     /// A revocation of any key, with its author.
     pub revocation: Option<(Position, Key)>,
+    /// Of either kind, signed on this device. No other's fact can hide it.
+    pub own: Option<Position>,
 }
 
 impl LatestDecisions {
+    /// This device has signed those from `start` on.
+    pub(in crate::store) fn claim_from(&mut self, start: Position) {
+        let latest = self.membership.as_ref().map(|it| it.0).max(self.revocation.map(|it| it.0));
+        self.own = latest.filter(|at| *at >= start).or(self.own);
+    }
+
     pub(in crate::store) fn note(&mut self, fact: &Fact, at: Position, chain: &Subtree) {
         match fact.body() {
             Body::Enrollment(enrollment) if enrollment.role == Role::Subkey => {}

@@ -39,7 +39,7 @@ use entry::{AddressEntry, AddressSource, DialQueue, Rumor};
 use hanging_up::Patience;
 pub use meter::Meter;
 pub use tasks::{Attempt, Next, Peer};
-use tries::{Ending, Stage, Try, was_worth_its_opening};
+use tries::{Ending, Stage, Try, has_compared_all, was_worth_its_opening};
 use urgency::{Round, Urgency};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -393,7 +393,13 @@ impl Schedule {
         self.budget.settle(payment, report, now);
         if tells_rumor {
             match report.filter(|report| matches!(report.outcome, Outcome::Complete | Outcome::Partial)) {
-                Some(Report { facts_sent: 0, .. }) => self.budget.routine.charge_afterwards(now),
+                Some(report @ Report { facts_sent: 0, .. }) => {
+                    self.budget.routine.charge_afterwards(now);
+                    // The news may lie where the peer keeps nothing, or has no room.
+                    if !has_compared_all(report) {
+                        self.spread_rumor(1, now);
+                    }
+                }
                 Some(_) => self.spread_rumor(RUMOR_FANOUT, now),
                 None => self.spread_rumor(1, now),
             }

@@ -7,7 +7,7 @@ use super::budget::{Payment, moved_bytes};
 use super::debt::Debt;
 use super::entry::DialQueue;
 use super::hanging_up::Patience;
-use crate::meeting::{Fault, Outcome, Report, TOO_MUCH_CHANGED};
+use crate::meeting::{ALL_KEPT_HERE, Fault, Outcome, Report, TOO_MUCH_CHANGED};
 
 pub struct Try {
     pub queue: DialQueue,
@@ -88,4 +88,9 @@ pub fn was_worth_its_opening(report: &Report) -> bool {
     const LEAST_BYTES: u64 = 16 << 10;
     report.facts_received.saturating_add(report.facts_sent) >= LEAST_FACTS
         && moved_bytes(report) >= LEAST_BYTES
+}
+
+/// Whether a meeting has compared all that this device keeps.
+pub fn has_compared_all(report: &Report) -> bool {
+    report.outcome == Outcome::Complete || report.reason.as_deref() == Some(ALL_KEPT_HERE)
 }

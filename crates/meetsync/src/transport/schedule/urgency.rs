@@ -87,7 +87,10 @@ impl Urgency {
         let chain =
             after.membership.as_ref().filter(|_| after.membership != before.membership).map(|it| &it.1);
         let revoker = after.revocation.filter(|_| after.revocation != before.revocation).map(|it| it.1);
-        if [chain.and_then(|chain| chain.last().copied()), revoker].contains(&Some(self.own_key)) {
+        let has_signed = after.own.is_some() && after.own != before.own;
+        if has_signed
+            || [chain.and_then(|chain| chain.last().copied()), revoker].contains(&Some(self.own_key))
+        {
             self.own_decisions.ask(Subtree::default(), soon);
         } else if let Some(chain) = chain.filter(|_| relays) {
             self.others_decisions.ask(chain.clone(), soon);

@@ -5,9 +5,11 @@ use std::time::Duration;
 use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::transport::{Next, Schedule};
-use meetsync_testkit::Network;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, is_revoked, maintain};
+use meetsync_testkit::{Member, Network};
+
+use crate::same_facts::partial_devices::keeping;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const FACTS_PER_DAY: u32 = 20_000;
@@ -24,8 +26,10 @@ struct Team<'a> {
 impl<'a> Team<'a> {
     /// Its first device is an admin's.
     fn new(net: &'a Network) -> Self {
-        let devices =
-            Vec::from_iter(net.teams.iter().flatten().take(13).map(|member| net.device(member, &[])));
+        Self::of(net, net.teams.iter().flatten().take(13).map(|member| net.device(member, &[])).collect())
+    }
+
+    fn of(net: &'a Network, devices: Vec<Device>) -> Self {
         let schedules = devices.iter().enumerate().map(|(own, device)| {
             let mut schedule = device.schedule(Duration::from_secs(300)).unwrap();
             (0..devices.len()).filter(|peer| *peer != own).for_each(|peer| schedule.listed(peer.to_string()));
@@ -182,4 +186,44 @@ fn a_thiefs_orphans_get_few_rounds() {
     }
     // A round of all takes 312. The quota is four, and then the pause doubles.
     assert!(team.meetings <= 10 * 312, "{}", team.meetings);
+}
+
+#[test]
+fn an_own_revocation_of_a_subkey_gets_its_round_although_anothers_follows_at_once() {
+    let net = Network::new();
+    let (mut team, other) = (Team::new(&net), &net.teams[20][1]);
+    let (stolen, others) = (net.enroll(&net.teams[0][0], Role::Subkey), net.enroll(other, Role::Subkey));
+    team.devices.iter().for_each(|device| give(device, &[stolen.enrollment(), others.enrollment()]));
+    team.chatter(100);
+    let admin = &team.devices[0];
+    admin.revoke(&admin.plan_revocation(stolen.key()).unwrap(), Vec::new()).unwrap();
+    team.give(0, &[net.revoke(other, &others)]);
+    team.pass(Duration::from_secs(2));
+    assert!(team.devices.iter().all(|device| is_revoked(device, &stolen)));
+}
+
+#[test]
+fn peers_that_keep_other_scopes_end_no_rumor() {
+    let net = Network::new();
+    let phone = |member: &Member| Device::join(net.platform(), member.identity(), keeping(&["r1"])).unwrap();
+    let mut devices = vec![net.device(&net.root, &[])];
+    devices.extend(net.teams[1].iter().map(phone));
+    let mut team = Team::of(&net, devices);
+    // Only the hub dials from here on, and facts that no phone keeps use up its routine tries.
+    let step_for = |team: &mut Team, seconds| {
+        for _ in 0..seconds {
+            net.clock.advance(Duration::from_secs(1));
+            while team.step(0).is_zero() {}
+        }
+    };
+    for _ in 0..30 {
+        team.give(0, &[net.enroll(&net.teams[0][1], Role::Subkey).enrollment()]);
+        step_for(&mut team, 3);
+    }
+    let (news, before) = ([net.enroll(&net.teams[0][0], Role::Device).enrollment()], team.meetings);
+    // Nothing is sent to them, as with a roster of another scope.
+    team.devices.iter().for_each(|device| give(device, &news));
+    team.update(0);
+    step_for(&mut team, 7);
+    assert!((team.meetings - before) / 2 >= net.teams[1].len() as u64, "some peers are not told");
 }
