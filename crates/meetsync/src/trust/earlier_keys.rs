@@ -1,6 +1,8 @@
 //! Which keys a device had before its present one, by the facts in which their sponsors passed the proof on. Those are
 //! of kinds that the trust rules do not know, so they change no verdict, and earlier releases forward them.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 
 use super::{Absence, Findings, Gap, Holdings, Trust};
@@ -122,10 +124,36 @@ impl Word {
     }
 }
 
+/// Where each signer's words lie, and how the keys begin that they speak of. So searches in one view read them only once.
+#[derive(Default)]
+pub(crate) struct WordIndex(HashMap<Subtree, Vec<([u8; 8], Position)>>);
+
+impl WordIndex {
+    /// Where the words of `signer` that may be on `key` lie, and how many it has signed in all.
+    fn find(&mut self, view: &View, signer: &Subtree, key: &Key) -> Result<(Vec<Position>, usize)> {
+        let start = |key: &Key| std::array::from_fn(|at| key.0[at]);
+        if !self.0.contains_key(signer) {
+            let mut words = Vec::new();
+            for at in Word::positions(view, signer)? {
+                let word = Word::read(view.read(at)?.fact.body());
+                words.push((word.map_or([0; 8], |word| start(&word.new_key())), at));
+            }
+            self.0.insert(signer.clone(), words);
+        }
+        let (words, wanted) = (&self.0[signer], start(key));
+        Ok((words.iter().filter(|(of, _)| *of == wanted).map(|(_, at)| *at).collect(), words.len()))
+    }
+}
+
 impl Trust<'_> {
     /// The proved earlier keys of the device with `key`, the latest first. Only a key and its own sponsors can speak of it, and
     /// their word stands when they are cut off.
-    pub(crate) fn earlier_keys(&self, held: &Holdings, key: &Key) -> Result<Findings<EarlierKey>> {
+    pub(crate) fn earlier_keys(
+        &self,
+        held: &Holdings,
+        index: &mut WordIndex,
+        key: &Key,
+    ) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
         let (mut next, mut others) = (0, self.words_on(held, key)?);
         // A cut-off key's enrollment is missing together with the word on it.
@@ -150,8 +178,8 @@ impl Trust<'_> {
             signers.truncate(MAX_SPONSORS);
             signers.extend(signers.iter().map(|sponsor| sponsor.child(later)).collect_vec());
             for signer in &signers {
-                let words = Word::positions(&self.view, signer)?;
-                if words.len() >= MAX_READ_EACH {
+                let (words, signed) = index.find(&self.view, signer, &later)?;
+                if signed >= MAX_READ_EACH {
                     others = Err(Gap::TooMuchToRead);
                 }
                 for Step { proof, used_as } in self.first_word(words, later)? {

@@ -234,6 +234,14 @@ class EarlierKeys(ProcessTest):
     def test_so_does_one_of_the_latest_revocations(self):
         self.assert_a_bundle_ends_it(is_named=False)
 
+    def test_a_bundle_for_many_tablets_ends_that_of_the_last(self):
+        keys = [self.root.sponsor(f"stolen-{number}").key for number in range(16)] + [self.move_to(self.sol)]
+        self.gather()
+        for key in keys:
+            self.root.ok("revoke", key, "--yes")
+        made = self.root.ok("export", "--urgent", *(f"--key={key}" for key in keys), self.home / "crate")
+        self.assertEqual((made["revoked"], made["left_out"]), ([*keys, self.old], 0))
+
     def test_a_bundle_with_no_room_for_it_says_so_and_is_made_all_the_same(self):
         self.gather(self.tablet)
         self.revoke_at_sol(new := self.move_to(self.sol), self.old)

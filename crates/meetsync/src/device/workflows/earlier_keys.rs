@@ -7,7 +7,7 @@ use crate::device::{Device, Error, RevocationPlan};
 use crate::fact::{Body, Fact, Key};
 use crate::ticket::WholeRequest;
 pub use crate::trust::earlier_keys::EarlierKey;
-use crate::trust::earlier_keys::Word;
+use crate::trust::earlier_keys::{Word, WordIndex};
 use crate::trust::{Findings, Holdings, Trust};
 
 /// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
@@ -33,7 +33,14 @@ impl Device {
 
     pub(super) fn search_earlier_keys(&self, key: &Key) -> Result<Findings<EarlierKey>, Error> {
         let held = Holdings::of(self.store());
-        Ok(self.trust()?.earlier_keys(&held, key)?)
+        Ok(self.trust()?.earlier_keys(&held, &mut WordIndex::default(), key)?)
+    }
+
+    /// As [`Device::earlier_keys`], for many keys at once. A search that fails holds up no other.
+    #[doc(hidden)]
+    pub fn earlier_keys_of_each(&self, keys: &[Key]) -> Result<Vec<Result<Vec<EarlierKey>, Error>>, Error> {
+        let (held, trust, mut index) = (Holdings::of(self.store()), self.trust()?, WordIndex::default());
+        Ok(keys.iter().map(|key| Ok(trust.earlier_keys(&held, &mut index, key)?.found)).collect())
     }
 
     /// Those of them that are not revoked. Show them after enrolling `key`, and before revoking it.
