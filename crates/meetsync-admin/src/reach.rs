@@ -10,6 +10,8 @@ use crate::{DeviceExt, Inspector, MAX_LIST_ENTRIES, UrgentChoice};
 const REVOCATIONS_LISTED: usize = 32;
 /// The latest few hundred revocations are searched for those that concern this device.
 const REVOCATION_BYTES_READ: usize = 64 << 10;
+/// A thief can list a key in any number of teams. Of further ones, only those on the roster count as teammates.
+const TEAMS_SEARCHED: usize = 8;
 
 /// Whom one revocation has reached, by this device's own meetings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,7 +22,7 @@ pub struct Reach {
     pub key: Key,
     /// The peers that a meeting has shown to hold it, the latest first.
     pub reached: Vec<Reached>,
-    /// The trusted admins and devices of this device's team and the key's team or region, of which no meeting has shown that.
+    /// The trusted admins and devices of this device's team and the key's teams or region, of which no meeting has shown that.
     /// They may have it from someone else.
     pub yet_to_meet: Vec<Key>,
     /// Those of the same teams that it has cut off, and that are not rescued yet. They get no meeting, so nothing shows whether they have heard.
@@ -40,7 +42,21 @@ pub struct Reached {
 
 pub fn reach(device: &Device, key: Option<Key>) -> Result<Vec<Reach>, Error> {
     let keys = key.map_or_else(|| revoked_nearby(device), |key| Ok(vec![key]))?;
-    keys.into_iter().filter_map(|key| reach_of(device, key).transpose()).take(REVOCATIONS_LISTED).collect()
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let inspector = device.inspect()?;
+    let listed_as: Vec<_> = keys.iter().map(|key| acts_as(&inspector, *key)).try_collect()?;
+    drop(inspector);
+    let teams = device.trust()?.teams_listing(&listed_as.iter().copied().collect())?;
+    let of = |(key, listed)| reach_of(device, key, teams.get(&listed).map_or(&[], Vec::as_slice)).transpose();
+    keys.into_iter().zip(listed_as).filter_map(of).take(REVOCATIONS_LISTED).collect()
+}
+
+/// A subkey acts for the teams that list its sponsor.
+fn acts_as(inspector: &Inspector, key: Key) -> Result<Key, Error> {
+    let as_subkey = inspector.placement(&key)?.filter(|placement| placement.role == Role::Subkey);
+    Ok(as_subkey.and_then(|mut placement| placement.sponsors.pop()).unwrap_or(key))
 }
 
 fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
@@ -50,9 +66,11 @@ fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
     )?;
     let (inspector, mut keys) = (device.inspect()?, Vec::new());
     let own = inspector.scope_of(&device.key())?;
+    let own_roster = own.as_ref().map_or(Ok(None), |team| inspector.apparent_roster(team))?;
     for (revocation, key) in latest.facts.iter().zip(latest.revoked) {
         let scopes = own.as_ref().zip(inspector.scope_of(&key)?);
         if revocation.author() == device.key()
+            || own_roster.as_ref().is_some_and(|roster| roster.lists(&key))
             || scopes.is_some_and(|(own, theirs)| own.holds(&theirs) || theirs.holds(own))
         {
             keys.push(key);
@@ -61,15 +79,19 @@ fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
     Ok(keys)
 }
 
-fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
+fn reach_of(device: &Device, key: Key, listed_in: &[Scope]) -> Result<Option<Reach>, Error> {
     let Some(peers) = device.reached_by_revocation(&key)? else { return Ok(None) };
     let reached =
         peers.into_iter().map(|(key, age)| Reached { key, age_seconds: age.as_secs() }).collect_vec();
     let (inspector, mut mates) = (device.inspect()?, Vec::new());
-    for team in [inspector.scope_of(&device.key())?, inspector.scope_of(&key)?].into_iter().flatten().dedup()
-    {
-        mates.extend(teammates(&inspector, &team)?);
+    let (searched, others) = listed_in.split_at(listed_in.len().min(TEAMS_SEARCHED));
+    let scopes = [inspector.scope_of(&device.key())?, inspector.scope_of(&key)?];
+    for team in scopes.iter().flatten().chain(searched).unique() {
+        mates.extend(teammates(&inspector, team)?);
     }
+    others.iter().map(|team| inspector.apparent_roster(team)).process_results(|rosters| {
+        mates.extend(rosters.flatten().flat_map(|roster| roster.members).take(MAX_LIST_ENTRIES));
+    })?;
     mates.extend(members_of_region(&inspector, &key)?);
     let (mut yet_to_meet, mut cut_off) = (Vec::new(), Vec::new());
     for &mate in mates.iter().unique().filter(|mate| **mate != device.key()) {

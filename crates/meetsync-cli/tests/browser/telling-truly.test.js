@@ -279,3 +279,53 @@ test("a picture of a code on a transparent ground is read", async () => {
   }
   await page.finish();
 });
+
+test("the codes for one tablet hold all its earlier keys", async () => {
+  const { root, sam, alma, devices } = await team("Tablet");
+  const keys = [devices[0].key];
+  for (const admin of [sam, alma, sam, alma, sam, alma, sam]) {
+    const { request, key } = devices[0].run("join", admin.run("invite").invitation, "--yes", "--give-up-key");
+    devices[0].run("accept", admin.run("enroll", request, "--yes", "--even-if-stale", "--role", "device", "--no-team").welcome);
+    keys.unshift(key);
+    gather(root, sam, alma);
+  }
+  root.run("revoke", keys[0], "--yes");
+  const page = await screenOf(root);
+  await page.evaluate((key) => import("./reach.js").then(({ showBundle }) => showBundle(key)), keys[0]);
+  const next = page.getByRole("button", { name: "Next code" });
+  for (;;) {
+    await dialogOf(page).getByRole("img", { name: "QR code" }).waitFor();
+    sam.run("import", await dialogOf(page).locator(".command").textContent());
+    if (!(await next.count())) break;
+    await next.click();
+  }
+  for (const key of keys) assert.equal(sam.outcome("explain", key).standing, "revoked");
+  await page.finish();
+});
+
+test("a team that lists a revoked key of another scope is yet to meet", async () => {
+  const { root, sam, alma } = await team();
+  const lent = root.sponsor("device", "south");
+  root.signRoster(TEAM, 2, [sam, lent]);
+  gather(root, sam, alma);
+  root.run("revoke", lent.key, "--yes");
+  const page = await screenOf(root);
+  await sees(page, "2 teammates yet to meet");
+  sam.run("meet", root.address);
+  assert.deepEqual(sam.run("status").revocations[0].yet_to_meet, [alma.key]);
+  await page.finish();
+});
+
+test("a handover's consent is not called a revocation", async () => {
+  const { sam, devices } = await team("Tablet");
+  const invitation = sam.run("invite").invitation;
+  devices[0].run("meet", sam.address);
+  const { consent } = devices[0].run("handover", "consent", invitation, "--yes", "--even-if-stale");
+  const [page, { facts }] = [await screenOf(sam), sam.run("status")];
+  await paste(page, consent);
+  await sees(page, "It revokes nobody");
+  await tap(page, "Take it");
+  await sees(page, "It is stored here");
+  assert.ok(sam.run("status").facts > facts);
+  await page.finish();
+});

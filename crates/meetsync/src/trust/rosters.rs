@@ -1,5 +1,6 @@
 //! Which roster is in force, and which versions are in conflict.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -90,6 +91,20 @@ impl Trust<'_> {
             self.memos.in_force.insert(team.clone(), (point, roster.clone().map(Arc::new)));
         }
         Ok(roster)
+    }
+
+    /// The teams whose rosters in force list each of `keys`.
+    pub fn teams_listing(&self, keys: &HashSet<Key>) -> Result<HashMap<Key, Vec<Scope>>> {
+        let mut listed = HashMap::<_, Vec<_>>::new();
+        for team in self.view().teams_from(&Scope::ALL)? {
+            let team = team?;
+            for key in self.apparent_roster(&team)?.into_iter().flat_map(|roster| roster.members) {
+                if keys.contains(&key) {
+                    listed.entry(key).or_default().push(team.clone());
+                }
+            }
+        }
+        Ok(listed)
     }
 
     /// What [`Self::apparent_roster`] gives, if that takes no read.

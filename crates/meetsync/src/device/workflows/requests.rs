@@ -1,6 +1,6 @@
 //! The sponsor's side of a request: what is known of its keys, and enrolling it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,7 @@ impl Device {
     pub fn review_requests(&self, requests: &[WholeRequest]) -> Result<Vec<RequestReview>, Error> {
         let trust = self.trust()?;
         let keys = Vec::from_iter(requests.iter().map(|whole| whole.request.consent.key));
-        let (given_up, listings) = (self.given_up(&keys)?, listings(&trust, HashSet::from_iter(keys))?);
+        let (given_up, listings) = (self.given_up(&keys)?, trust.teams_listing(&HashSet::from_iter(keys))?);
         let consents = requests.iter().map(|whole| &whole.request.consent);
         let guardians: Vec<_> =
             consents.map(|one| new_guardians(&trust, &one.key, &one.guardians)).try_collect()?;
@@ -111,7 +111,7 @@ impl Device {
         let trust = self.trust()?;
         let standing = trust.standing(key)?;
         if standing.may_be_enrolled(even_if_known)
-            && (even_if_known || listings(&trust, [*key].into())?.is_empty())
+            && (even_if_known || trust.teams_listing(&[*key].into())?.is_empty())
         {
             Ok(())
         } else {
@@ -214,18 +214,4 @@ fn last_known_as(trust: &Trust, whole: &WholeRequest) -> Result<(Option<Key>, bo
     let used = steps.iter().position(|step| step.used_as != KeyUse::Unused);
     since.truncate(used.map_or(steps.len(), |at| at + 1));
     Ok((used.map(|at| steps[at].proof.old), used.is_some(), since))
-}
-
-/// The teams whose rosters in force list each of `keys`.
-fn listings(trust: &Trust, keys: HashSet<Key>) -> Result<HashMap<Key, Vec<Scope>>, Error> {
-    let mut listed = HashMap::<_, Vec<_>>::new();
-    for team in trust.view().teams_from(&Scope::ALL)? {
-        let team = team?;
-        for key in trust.apparent_roster(&team)?.into_iter().flat_map(|roster| roster.members) {
-            if keys.contains(&key) {
-                listed.entry(key).or_default().push(team.clone());
-            }
-        }
-    }
-    Ok(listed)
 }

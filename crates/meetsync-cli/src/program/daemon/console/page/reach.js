@@ -117,10 +117,10 @@ export const showRevoked = (key, earlierKeys) =>
     ];
   });
 
-// As many of the keys as one code holds, with that code.
+// A code for as many of the keys as one holds.
 async function firstBundle(keys) {
   try {
-    return [keys, (await run("export", { keys })).bundle];
+    return await run("export", { keys });
   } catch (error) {
     if (error.code !== "usage" || keys.length === 1) throw error;
     return firstBundle(keys.slice(0, Math.min(keys.length - 1, MOST_IN_CODE)));
@@ -133,23 +133,47 @@ async function showAll(keys) {
   showBundle(...new Set([...keys, ...revoked]));
 }
 
+// A device's earlier keys may need further codes.
 export const showBundle = (...keys) =>
-  step(keys.length > 1 ? "Pass the revocations on" : "Pass the revocation on", async () => {
-    const [held, bundle] = await firstBundle(keys);
-    const rest = keys.slice(held.length);
+  showCodes(keys, async () => (await post("urgent-export", { keys })).revoked);
+
+const showCodes = (first, more = () => []) =>
+  step(first.length > 1 ? "Pass the revocations on" : "Pass the revocation on", async () => {
+    const keys = [...new Set([...first, ...(await more())])];
+    const { revoked, bundle } = await firstBundle(keys);
+    const rest = keys.filter((key) => !revoked.includes(key));
     return [
-      keyList(held),
+      keyList(revoked),
       el("p", "On any other device, tap “Scan a code”. It is no secret, so a photo of it can go by any messenger."),
+      rest.length > 0 && banner("warn", "This code does not hold them all", "Pass the next one on too."),
       await showTicket(bundle),
-      actions(cancel("Done"), rest.length > 0 && button("link.solid", `Next code (${number(rest.length)} left)`, () => showBundle(...rest))),
+      actions(cancel("Done"), rest.length > 0 && button("link.solid", `Next code (${number(rest.length)} left)`, () => showCodes(rest))),
     ];
   });
 
-export const askToImport = ({ kind, revokes, ticket }) =>
+export const askToImport = (code) => (code.revokes.length ? askToTakeRevocations(code) : askToTakeFacts(code));
+
+const askToTakeFacts = ({ ticket }) =>
+  step("Take this code?", () => [
+    el("p", "It revokes nobody. It may be a device's consent to a successor or a deputy. This device checks the signatures."),
+    confirmation({ verb: "Take it", work: async () => showTaken(await run("import", { ticket })) }),
+  ]);
+
+const showTaken = ({ refusals, pending }) =>
+  step(refusals.length ? "Not all of it was taken" : pending ? "It does not count yet" : "It is stored here", () => [
+    whyRefused(refusals),
+    pending > 0 && el("p", "This device lacks the enrollment of whoever signed it. Meet a device that has that."),
+    actions(cancel("Done")),
+  ]);
+
+const whyRefused = ([first]) =>
+  first && banner("bad", first.code === "disk_full" ? "The disk is full" : "It may be forged or damaged", first.message);
+
+const askToTakeRevocations = ({ kind, revokes, ticket }) =>
   step(kind === "paper" ? "Revoke it for good?" : "Take this revocation?", async () => {
     const known = await summariesOrKeys(revokes);
     const news = known.filter(({ standing }) => standing !== "revoked");
-    if (revokes.length && !news.length)
+    if (!news.length)
       return [
         el("p", "This device knows of it already."),
         keyList(revokes),
@@ -200,8 +224,7 @@ async function keysLeft(keys) {
 
 const showImported = (keys, { refusals }) =>
   step(refusals.length ? "Not all of it was taken" : "The revocation is in force here", async () => [
-    refusals.length > 0 &&
-      banner("bad", refusals[0].code === "disk_full" ? "The disk is full" : "It may be forged or damaged", refusals[0].message),
+    whyRefused(refusals),
     rows(
       (await summariesOrKeys(keys)).map(({ key, standing }) =>
         row(who(key), undefined, standing && (standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked"))),

@@ -1,0 +1,13 @@
+# Bug 5055: "No teammate is left to meet" while the whole team lacked the news
+
+**Found by** an independent check of the clients and the console. **Fixed.**
+
+A coordinator enrolled a tablet with `--team north/team-17` and no `--scope`, and revoked it. The console and `status` listed nobody to meet, and the team still let the tablet in.
+
+**Cause.** Teammates were found by the key's scope alone, and never by the rosters that list it.
+
+**Fix.** Every team whose roster in force lists the key counts, or for a subkey, its sponsor. A device also shows the revocation of a key of another scope that its own team's roster lists.
+
+**Test:** `a team that lists a revoked key of another scope is yet to meet`, which failed before.
+
+**Cost.** While there is a revocation to show, `status` and the console read each team's roster once, as `enroll` does. Meetings and refusals are unchanged. A thief can list a key in any number of teams, so beyond eight teams only those on the rosters are named, and not also those who are merely enrolled there.
