@@ -21,6 +21,8 @@ use crate::keys::{KeyFile, passphrase};
 const COMMENT: &str = "\n# ";
 /// Always the same name, so that no copy of a secret outlasts the next change.
 const STAGED_SECRET: &str = ".tmp-secret";
+/// About the most that a key and its request take.
+const KEY_FILE_BYTES: usize = 4096;
 
 /// The key once it is ready to sign, so that a command asks for its passphrase once.
 #[derive(Clone, Default)]
@@ -130,7 +132,9 @@ impl DeviceFolder {
     /// where the key is kept.
     pub fn next_key_file(&self, new: &SecretKey) -> Result<KeyFile> {
         let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
-        home.stage().and_then(|_| fs::remove_file(&home.staged).at(&home.staged))?;
+        // A full disk still takes an empty file.
+        let written = home.stage()?.write_all(&[b' '; KEY_FILE_BYTES]);
+        written.and(fs::remove_file(&home.staged)).at(&home.staged)?;
         Ok(match self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))? {
             (_, Some(passphrase)) => KeyFile::encrypt(new, &passphrase)?,
             (_, None) => KeyFile::Plain(new.clone()),

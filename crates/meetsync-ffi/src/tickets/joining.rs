@@ -8,7 +8,7 @@ use meetsync::{
     EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview, Standing,
     Terms,
 };
-use meetsync_admin::DeviceExt;
+use meetsync_admin::{DeviceExt, UrgentChoice};
 
 use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
@@ -81,6 +81,7 @@ impl Device {
                 standing: Standing::Unknown,
                 used_as: KeyUse::Admin,
                 subkeys: Vec::new(),
+                revoked_subkeys: Vec::new(),
                 risks: Vec::new(),
             },
             plan => plan?,
@@ -93,9 +94,17 @@ impl Device {
         }
     }
 
-    fn revoke_subkeys(&self, subkeys: Vec<Key>) -> Result<Vec<Fact>> {
-        let device = self.inner()?;
-        subkeys.into_iter().map(|key| Ok(device.revoke(&device.plan_revocation(key)?, Vec::new())?)).collect()
+    /// Gives the revocations for the request to carry.
+    fn revoke_subkeys(&self, plan: MovePlan) -> Result<Vec<Fact>> {
+        let (device, mut revocations) = (self.inner()?, Vec::new());
+        for key in plan.subkeys {
+            revocations.push(device.revoke(&device.plan_revocation(key)?, Vec::new())?);
+        }
+        if !plan.revoked_subkeys.is_empty() {
+            let choice = UrgentChoice { keys: plan.revoked_subkeys, ..Default::default() };
+            revocations.extend(device.export_urgent(&choice)?.facts);
+        }
+        Ok(revocations)
     }
 }
 
@@ -161,7 +170,7 @@ impl Signer {
             )?;
             // A key store may refuse, or take any time while meetings go on. So the revocations come last, by a new plan.
             if let Some(device) = device {
-                whole.carry(&device.revoke_subkeys(plan(&device)?.subkeys)?);
+                whole.carry(&device.revoke_subkeys(plan(&device)?)?);
             }
         }
         Ok(whole.to_text())

@@ -78,6 +78,9 @@ impl WholeRequest {
                 Some(Succession { signature, _sealed: None, was_admin: used_as == KeyUse::Admin });
         }
         self.trail = trail.encode();
+        // The last request may have come to nothing.
+        self.subkey_revocations = last.map(|last| last.subkey_revocations.clone()).unwrap_or_default();
+        self.carry(&[]);
         Ok(())
     }
 
@@ -103,9 +106,10 @@ impl WholeRequest {
     }
 
     /// Takes as many of the old key's revocations of its subkeys as fit, in case the device is stolen before it has met
-    /// anyone. Call it after [`Self::follow`].
+    /// anyone. Call it after [`Self::follow`]. They go before those of the last request.
     pub fn carry(&mut self, revocations: &[Fact]) {
-        let fitting = fitting(self.trail.len(), revocations.iter().map(Fact::bytes));
+        let earlier = self.subkey_revocations.iter().map(Vec::as_slice);
+        let fitting = fitting(self.trail.len(), revocations.iter().map(Fact::bytes).chain(earlier));
         self.subkey_revocations = fitting.map(<[u8]>::to_vec).collect();
     }
 

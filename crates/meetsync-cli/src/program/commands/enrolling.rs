@@ -147,6 +147,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes {
             confirm(&request)?;
         }
+        check_roster_is_agreed(context, args, &request, old.as_ref().filter(|_| inherits))?;
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
         context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
@@ -358,6 +359,24 @@ fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&
         Some(query) if is_known(context.client()?.successor_roster(&query)?) => Ok(()),
         _ => Err(rosters::no_such_team(team)),
     }
+}
+
+/// The roster that follows the enrollment needs more to be agreed on. Without `--team`, it gives the `old` key's place.
+fn check_roster_is_agreed(
+    context: &Context,
+    args: &Enroll,
+    request: &EnrollRequest,
+    old: Option<&OldKey>,
+) -> Result<()> {
+    let team = args.team.as_ref().or_else(|| old?.team(request.scope.as_ref()?));
+    let Some(team) = team.filter(|_| !args.even_if_stale && !args.no_team) else { return Ok(()) };
+    if let (None, Some(old)) = (&args.team, old) {
+        let query = SuccessorQuery { team: team.clone(), old: old.key, new: request.consent.key };
+        if !context.client()?.successor_roster(&query)?.was_listed || Dispute::of(context, team)?.is_some() {
+            return Ok(());
+        }
+    }
+    context.client()?.roster(team).map(drop).map_err(|error| describe::offer_override(context, error))
 }
 
 /// A live enrollment by this device that grants just what is asked for.

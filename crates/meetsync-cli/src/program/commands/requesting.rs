@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use meetsync::fact::{Consent, Fact, Guardians, Key, KeyUse, NetworkId, Scope, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 use meetsync::{MovePlan, MoveRisk, Settings, Standing};
+use meetsync_admin::UrgentChoice;
 use meetsync_cli::api::{ConsentRequest, ErrorCode, RevokeRequest};
 use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
@@ -131,7 +132,13 @@ fn first_request(
             agree(
                 context,
                 args,
-                &MovePlan { standing: Standing::Unknown, used_as, subkeys: Vec::new(), risks },
+                &MovePlan {
+                    standing: Standing::Unknown,
+                    used_as,
+                    subkeys: Vec::new(),
+                    revoked_subkeys: Vec::new(),
+                    risks,
+                },
             )?;
             let new = own_key::new_secret()?;
             let mut made = request(&new)?;
@@ -199,6 +206,10 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     let mut revocations = Vec::new();
     for key in plan.subkeys {
         revocations.push(client.revoke(&RevokeRequest { key, plan: None, cosignatures: Vec::new() })?.bytes);
+    }
+    if !plan.revoked_subkeys.is_empty() {
+        let choice = UrgentChoice { keys: plan.revoked_subkeys, ..Default::default() };
+        revocations.extend(client.export_urgent(&choice)?.facts);
     }
     made.carry(&revocations);
     // Or a new device that had first scanned the wrong invitation would count as wiped.

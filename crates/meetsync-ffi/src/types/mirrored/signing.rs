@@ -193,6 +193,9 @@ struct MovePlan {
     used_as: KeyUse,
     /// They will be revoked.
     subkeys: Vec<Key>,
+    /// Those that it has revoked last. The request carries their revocations too.
+    #[uniffi(default = [])]
+    revoked_subkeys: Vec<Key>,
     /// If there are any, `Signer.request` needs `give_up_key`.
     risks: Vec<MoveRisk>,
 }

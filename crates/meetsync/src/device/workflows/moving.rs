@@ -9,6 +9,9 @@ use crate::fact::{Key, KeyUse, Role};
 use crate::ticket::WholeRequest;
 use crate::trust::{Standing, Trust};
 
+/// More revocations than a request has room for.
+const MAX_REVOKED_SUBKEYS: usize = 16;
+
 /// What ends when this device answers an invitation with a new key. Show it first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -20,6 +23,9 @@ pub struct MovePlan {
     pub used_as: KeyUse,
     /// Its subkeys, the newest first. Revoke them before the secret goes, since nothing else would end them.
     pub subkeys: Vec<Key>,
+    /// The subkeys that it has revoked last, as in a move that failed. The request is to carry those revocations too.
+    #[serde(default)]
+    pub revoked_subkeys: Vec<Key>,
     /// If there are any, only a person who has seen them may go on.
     pub risks: Vec<MoveRisk>,
 }
@@ -85,7 +91,8 @@ impl Device {
             (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(self, last))?),
         ];
         let risks = risks.into_iter().filter_map(|(risk, holds)| holds.then_some(risk)).collect();
-        Ok(MovePlan { standing, used_as, subkeys: own_subkeys(&trust, key)?, risks })
+        let (subkeys, revoked_subkeys) = own_subkeys(&trust, key)?;
+        Ok(MovePlan { standing, used_as, subkeys, revoked_subkeys, risks })
     }
 }
 
@@ -101,15 +108,20 @@ fn would_lose_a_key(device: &Device, last: &WholeRequest) -> Result<bool, Error>
     Ok(!device.trust()?.is_revoked(&oldest)?)
 }
 
+/// Those to revoke, and those that `key` has revoked last.
+///
 /// A key that another has enrolled too does not end with this one. Nor need any, once `key` is revoked.
-fn own_subkeys(trust: &Trust, key: Key) -> Result<Vec<Key>, Error> {
-    let mut subkeys = Vec::new();
+fn own_subkeys(trust: &Trust, key: Key) -> Result<(Vec<Key>, Vec<Key>), Error> {
+    let (mut subkeys, mut revoked) = (Vec::new(), Vec::new());
     if trust.is_revoked(&key)? {
-        return Ok(subkeys);
+        return Ok((Vec::new(), Vec::new()));
     }
     for record in trust.view().enrollments_by(&key)? {
         let fact = record?.fact;
         let Some(subkey) = fact.as_enrollment().filter(|one| one.role == Role::Subkey) else { continue };
+        // An old revocation that cannot be read must not hold up a rescue.
+        let ended = trust.revocation(&subkey.key).ok().flatten().filter(|ended| ended.author() == key);
+        revoked.extend(ended.map(|ended| (ended.date(), subkey.key)));
         if fact.author() == key
             && !trust.is_revoked(&subkey.key)?
             && trust
@@ -120,5 +132,7 @@ fn own_subkeys(trust: &Trust, key: Key) -> Result<Vec<Key>, Error> {
             subkeys.push(subkey.key);
         }
     }
-    Ok(subkeys.into_iter().rev().unique().collect())
+    revoked.sort_by_key(|(date, _)| *date);
+    let revoked = revoked.into_iter().rev().map(|(_, subkey)| subkey).unique().take(MAX_REVOKED_SUBKEYS);
+    Ok((subkeys.into_iter().rev().unique().collect(), revoked.collect()))
 }
