@@ -1,7 +1,7 @@
 //! What peers have said that they or the device lack, which is cause for two refusals.
 
 use meetsync::Staleness;
-use meetsync::fact::{Fact, Key, Scope};
+use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::meeting::wire::{Message, NewsMessage};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
@@ -44,6 +44,12 @@ impl Warnings {
     /// Whether a witness has lacked a live roster that could decide, and that is not held either.
     pub fn lack_roster(&self, held: &Model, question: &Question) -> bool {
         self.lacked.iter().any(|(signer, team, version, hint)| {
+            // The witness lacks the signer's own enrollment, for the scope `team`.
+            if (*version, *hint) == (u64::MAX, Some([0; 3])) {
+                return question.team().is_some_and(|asked| team.holds(asked))
+                    && held.none_revoked(signer)
+                    && !held.grants_at(signer).any(|it| it.role == Role::Admin && it.scope == *team);
+            }
             let fits_hint = |members: &[Key]| {
                 let hash = blake3::hash(&Vec::from_iter(members.iter().flat_map(|key| key.0)));
                 hint.is_none_or(|hint| hash.as_bytes().starts_with(&hint))

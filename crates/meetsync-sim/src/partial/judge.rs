@@ -148,12 +148,12 @@ impl Fleet {
         Ok(())
     }
 
-    /// The faults have ended, and it has met the depot until nothing changed.
-    pub(super) fn check_at_rest(&mut self, index: usize, has_agreed: bool) -> Checked {
+    /// The faults have ended, and it has met the depot until nothing changed. Says whether it waits for its witness.
+    pub(super) fn check_at_rest(&mut self, index: usize, has_agreed: bool, may_wait: bool) -> Checked<bool> {
         let (phone, round) = (&self.phones[index], self.rounds.len() - 1);
         let whole = &self.rounds[round];
         if !whole.is_trusted_peer(phone.member.key()) {
-            return Ok(());
+            return Ok(false);
         }
         let held = phone.held();
         promise!(
@@ -162,7 +162,7 @@ impl Fleet {
             has_agreed && held.is_some(),
             "does not come to agree with the depot"
         );
-        let Some(held) = held else { return Ok(()) };
+        let Some(held) = held else { return Ok(false) };
         let is_honest =
             |fact: &&Fact| !held.chain(fact).chain(whole.chain(fact)).any(|key| self.flooders.contains(&key));
         for fact in phone.acknowledged.iter().filter(is_honest) {
@@ -198,16 +198,17 @@ impl Fleet {
                 "fills too early: {warning:?}"
             );
         }
-        self.check_answers_again(phone, &held)?;
+        let waits = self.check_answers_again(index, &held, may_wait)?;
         self.phones[index].round = Some(round);
-        self.question(index)
+        self.question(index).map(|()| waits)
     }
 
-    fn check_answers_again(&self, phone: &Phone, held: &Model) -> Checked {
+    fn check_answers_again(&self, index: usize, held: &Model, may_wait: bool) -> Checked<bool> {
         // A depot has met the other one unless that is revoked, and any other device has met a depot.
         if !held.is_trusted(self.phones[1].member.key()) {
-            return Ok(());
+            return Ok(false);
         }
+        let (phone, witness, mut waits) = (&self.phones[index], &self.phones[usize::from(index == 0)], false);
         let about_keys = self.generator.actors.iter().map(|actor| Question::Trusted(actor.key()));
         for question in about_keys.chain(TEAMS.map(scope).map(Question::Roster)) {
             if let Some(Reply::Refusal(error)) = phone.device.as_ref().map(|device| question.put_to(device)) {
@@ -217,17 +218,29 @@ impl Fleet {
                     Error::Stale(Staleness::NotKept) => !phone.is_bound_to_answer(held, &question),
                     // Limit A: the peer whose fact it has declined may be gone.
                     Error::Stale(Staleness::FactAwaited { .. }) => phone.has_had_disk_trouble,
+                    // Its only witness has said that it awaits one, and gives that up after a period.
+                    Error::Stale(Staleness::NotAgreed { .. })
+                        if may_wait && question.team().is_some_and(|team| witness.awaits_for(team)) =>
+                    {
+                        waits = true;
+                        true
+                    }
                     // A flooder may have enrolled any key.
                     _ => !self.flooders.is_empty() && question.key().is_some_and(|key| !held.is_trusted(key)),
                 };
                 promise!(phone, DevicesConverge, is_excused, "does not answer {question:?} again: {error}");
             }
         }
-        Ok(())
+        Ok(waits)
     }
 }
 
 impl Phone {
+    fn awaits_for(&self, team: &Scope) -> bool {
+        let reply = self.device.as_ref().map(|device| device.roster(team));
+        self.has_had_disk_trouble && matches!(reply, Some(Err(Error::Stale(Staleness::FactAwaited { .. }))))
+    }
+
     fn keeps_fact(&self, model: &Model, fact: &Fact) -> bool {
         let is_in_scope = match fact.body() {
             Body::Enrollment(enrollment) if enrollment.role != Role::Subkey => true,

@@ -206,7 +206,19 @@ impl Fleet {
         let present: Vec<usize> =
             (0..self.phones.len()).filter(|index| !self.phones[*index].is_away).collect();
         present.iter().for_each(|index| self.phones[*index].heal());
-        let mut agreed = Vec::new();
+        if self.agree(&present, true)? {
+            self.recorder.count("a witness gives up a declined fact");
+            self.time.advance(self.phones[0].settings.stale_after);
+            present.iter().for_each(|index| self.phones[*index].maintain());
+            self.agree(&present, false)?;
+        }
+        self.phones[DEPOTS..].iter_mut().for_each(|phone| phone.is_away = one_in(&mut self.rng, 6));
+        Ok(())
+    }
+
+    /// They meet until nothing changes, and are judged. Says whether one waits for its witness, if it `may_wait`.
+    fn agree(&mut self, present: &[usize], may_wait: bool) -> Checked<bool> {
+        let (mut agreed, mut waits) = (Vec::new(), false);
         loop {
             let before = self.changes();
             agreed.clear();
@@ -222,11 +234,12 @@ impl Fleet {
         if whole.is_trusted(self.phones[0].member.key()) {
             self.rounds.push(whole);
             agreed.push(0);
-            present.into_iter().try_for_each(|index| self.check_at_rest(index, agreed.contains(&index)))?;
+            for index in present {
+                waits |= self.check_at_rest(*index, agreed.contains(index), may_wait)?;
+            }
             self.recorder.count("round agreed");
         }
-        self.phones[DEPOTS..].iter_mut().for_each(|phone| phone.is_away = one_in(&mut self.rng, 6));
-        Ok(())
+        Ok(waits)
     }
 
     fn changes(&self) -> Vec<Option<(u64, bool)>> {

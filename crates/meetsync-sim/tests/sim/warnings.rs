@@ -11,7 +11,6 @@ fn the_status_tells_of_a_roster_that_the_witness_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "does not answer Roster")] // Known issue: bug 4522.
 fn a_depot_answers_again_although_the_other_once_had_a_full_disk() {
     assert_eq!(run_partial(4_200_009_957, false).verdict, Ok(()));
 }

@@ -282,12 +282,8 @@ impl AnswerContext<'_> {
     fn meetings_with_witnesses_behind(&self, team: &Scope, lowest: u64) -> crate::store::Result<Vec<u64>> {
         let mut meetings = Vec::new();
         for agreement in self.agreements.iter() {
-            for (signer, _, version, members) in
-                agreement.lacked_by_witness.iter().filter(|it| it.1 == *team && it.2 >= lowest)
-            {
-                if !self.trust.view().has_roster(signer, team, *version, *members)?
-                    && self.trust.is_live(signer)?
-                {
+            for lacked in &agreement.lacked_by_witness {
+                if self.trust.view().lacks_too(lacked, team, lowest)? && self.trust.is_live(&lacked.0)? {
                     meetings.push(agreement.meeting);
                     break;
                 }

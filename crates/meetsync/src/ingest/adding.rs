@@ -8,7 +8,7 @@ use super::commit_builder::{CommitBuilder, FactSource};
 use super::{Intake, Ledger, Refusal};
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
-use crate::store::{Prefetch, Record, Result, StoreError, View};
+use crate::store::{Prefetch, Record, Result, StoreError, Subtree, View};
 use crate::trust::Trust;
 
 type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
@@ -98,30 +98,37 @@ impl Ledger {
         self.without_note(|| self.commit_or_keep(checked, are_own, guard))
     }
 
-    /// The home keeps the revocations that the commit does not take.
+    /// The home keeps the revocations that the commit does not take, and its rosters and admins are awaited.
     fn commit_or_keep(
         &self,
         checked: CheckedFacts,
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
+        // What this device has failed to sign has reached nobody, and half a snapshot leaves it to catch up.
+        let are_awaited = !are_own && !checked.are_of_snapshot;
         let (intakes, checked) = (self.commit_added(&checked, are_own, guard), checked.facts);
         let is_declined = |place: usize| match &intakes {
             Ok(intakes) => intakes.get(place) == Some(&Intake::Refused(Refusal::DiskFull)),
             Err(_) => true,
         };
-        let is_kept = self.keep(
-            FactSource::Operator,
-            checked
-                .iter()
-                .enumerate()
-                .filter(|(place, _)| is_declined(*place))
-                .filter_map(|(_, fact)| fact.as_deref().ok()),
-        );
+        let declined = checked.iter().enumerate().filter(|(place, _)| is_declined(*place));
+        let declined = declined.filter_map(|(_, fact)| fact.as_deref().ok());
+        let is_kept = self.keep(FactSource::Operator, declined.clone());
+        if are_awaited && let Err(error) = self.await_added(declined) {
+            tracing::warn!(%error, "could not note the declined rosters");
+        }
         let is_acknowledged = is_kept && !are_own && checked.iter().all(|fact| fact.is_ok());
         intakes.or_else(
             |error| if is_acknowledged { Ok(vec![Intake::Stored; checked.len()]) } else { Err(error) },
         )
+    }
+
+    fn await_added<'f>(&self, declined: impl Iterator<Item = &'f Fact>) -> Result<()> {
+        let (anywhere, keep) = (Subtree::default(), self.store().keep());
+        let is_kept = |fact: &&Fact| fact.as_roster().zip(keep).is_none_or(|(it, keep)| keep.holds(&it.team));
+        let signers_first = declined.filter(is_kept).sorted_by_key(|fact| fact.as_roster().is_some());
+        self.await_facts(signers_first.map(|fact| (fact, &anywhere)))
     }
 
     fn commit_added(

@@ -237,7 +237,6 @@ fn after_declining<'a>(net: &'a Network, rosters: &[Fact]) -> Tablet<'a> {
 }
 
 #[test]
-#[should_panic(expected = "the older one answers")] // Known issue: bug 4051.
 fn one_that_a_full_disk_declines_in_an_import_is_awaited() {
     let net = Network::new();
     let rosters = versions(&net);
@@ -250,6 +249,23 @@ fn one_that_a_full_disk_declines_in_an_import_is_awaited() {
     assert_eq!(version(&tablet, 1), None, "the older one answers");
     tablet.device.add_facts(&rosters).unwrap();
     assert_eq!(version(&tablet, 1), Some(2));
+}
+
+#[test]
+fn also_if_its_signers_enrollment_is_declined_with_it_and_then_comes_alone() {
+    let net = Network::new();
+    let (team, [first, _]) = (&net.teams[1], versions(&net));
+    let (tablet, deputy) = (tablet(&net, &[first]), net.enroll(&team[0], Role::Admin));
+    let declined = [net.roster(&deputy, 2, &team[..3]), deputy.enrollment()];
+    tablet.store.fill_up();
+    drop(tablet.device.add_facts(&declined));
+    tablet.store.make_room();
+    net.clock.advance(std::time::Duration::from_secs(1));
+    let versions = [2, 1, 0].map(|first| {
+        meet_a_witness_with(&tablet, &declined[first..]);
+        version(&tablet, 1)
+    });
+    assert_eq!(versions, [None, None, Some(2)]);
 }
 
 #[test]

@@ -202,7 +202,6 @@ fn nor_if_that_roster_lies_below_a_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "it answers")] // Known issue: bug 4100.
 fn nor_if_it_awaits_the_enrollment_of_that_rosters_signer() {
     let net = Network::new();
     let (team, deputy) = (&net.teams[0], net.enroll(&net.teams[0][0], meetsync::fact::Role::Admin));
