@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::gaps::Subject;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::meeting::Agreement;
@@ -86,13 +87,16 @@ impl AnswerContext<'_> {
         if !grants.iter().all(|grant| self.answers_for(&grant.scope)) {
             return Ok(Some(Staleness::NotKept));
         }
-        let spans: Vec<_> = grants.iter().flat_map(|grant| address::below(&grant.subtree())).collect();
+        if grants.is_empty() {
+            return Ok(None);
+        }
+        let tops = Vec::from_iter(grants.iter().map(Grant::subtree));
+        let basis = || Ok(tops.iter().flat_map(address::below).collect());
         let has_say = |it: &Agreement| grants.iter().all(|grant| it.speaks_for(&grant.scope));
-        Ok(if spans.is_empty() {
-            None
-        } else {
-            self.support_for_basis(|| Ok(spans.clone()), &has_say)?.err()
-        })
+        let support = self.support_for_all_of(Subject::Below(&tops), |may_count| {
+            self.support_for_basis(basis, &|it| has_say(it) && may_count(it))
+        });
+        Ok(support?.err())
     }
 
     /// Why some questions would be refused. `None` if all are answered.

@@ -13,6 +13,7 @@ mod agreements;
 mod answers;
 mod called_revoked;
 mod condition;
+mod gaps;
 mod late_enrollments;
 mod news;
 mod second_word;

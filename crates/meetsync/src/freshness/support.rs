@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::gaps::Subject;
 use super::{AnswerContext, CalledRevoked, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::ingest::Awaited;
@@ -15,7 +16,7 @@ use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::{Grant, InForce};
 
 /// Whether an agreement's witness has a say in a question.
-type HasSay<'a> = &'a dyn Fn(&Agreement) -> bool;
+pub(super) type HasSay<'a> = &'a dyn Fn(&Agreement) -> bool;
 
 impl Agreement {
     pub(super) fn speaks_for(&self, scope: &Scope) -> bool {
@@ -218,10 +219,9 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined_admin(team)? {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
-        let support = self.with_room(Some(team), self.support_by_witnesses_with_room(team, lowest)?)?;
-        let support = self.with_second_word_on_admins(team, lowest, support)?;
-        let awaited = self.awaited(|fact| fact.matters_to(self.trust.view(), team, lowest))?;
-        Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+        self.support_for_all_of(Subject::Team(team, lowest), |may_count| {
+            self.support_for_versions(team, lowest, &|it| it.speaks_for(team) && may_count(it))
+        })
     }
 
     pub(super) fn awaited(
@@ -230,66 +230,6 @@ impl AnswerContext<'_> {
     ) -> Result<Option<Staleness>, NoAnswer> {
         let fact = self.ledger.awaited(self.trust.view(), matters)?;
         Ok(fact.and_then(|fact| Some(Staleness::FactAwaited { signer: *fact.chain.last()? })))
-    }
-
-    /// Takes `support` away if a roster or an admin of `team` could have been left out for want of room. Without a
-    /// team, that goes for the enrollment of any admin or device.
-    ///
-    /// A yes for a chain needs no room: a revocation is always taken, and no other fact can undo a yes.
-    fn with_room(&self, team: Option<&Scope>, support: Support) -> Result<Support, NoAnswer> {
-        let oldest = support.as_ref().ok().and_then(|index| self.agreements.get(*index));
-        if self.ledger.store().is_low_on_space()
-            || oldest.is_some_and(|oldest| self.ledger.has_declined_with_room_since(oldest.as_of))
-        {
-            return Ok(Err(Staleness::NoRoom { subtree: None }));
-        }
-        let view = self.trust.view();
-        for full in self.ledger.without_room(view)?.iter().filter(|_| support.is_ok()) {
-            let mut matters = team.is_none();
-            for scope in team.iter().flat_map(|team| team.and_above()) {
-                matters |= view.has_admin_in(full, &scope)?;
-            }
-            if matters {
-                return Ok(Err(Staleness::NoRoom { subtree: full.last().copied() }));
-            }
-        }
-        Ok(support)
-    }
-
-    /// A witness may have declined a roster in a subtree of which this device holds too little to find it full.
-    fn support_by_witnesses_with_room(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
-        let behind = self.meetings_with_witnesses_behind(team, lowest)?;
-        let has_say = |it: &Agreement| it.speaks_for(team) && !behind.contains(&it.meeting);
-        let support = self.support_for_versions(team, lowest, &has_say)?;
-        let have_all_room = || self.agreements.iter().all(|it| it.full_at_witness.is_empty());
-        if support.is_err() || !self.holds_only_part() || have_all_room() {
-            return Ok(support);
-        }
-        let admins = self.trust.admins_of(team, self.trust.view().caps().team_admins)?;
-        let matters = |full: &&Subtree| admins.as_ref().is_none_or(|all| all.iter().any(|it| full.holds(it)));
-        let full_at =
-            |it: &Agreement| it.full_at_witness.iter().filter(matters).find_map(|it| it.last().copied());
-        let Some(full) = self.agreements.iter().find_map(|it| full_at(it)) else { return Ok(support) };
-        let why = if self.is_only_briefed {
-            Staleness::NotCaughtUp
-        } else {
-            Staleness::NoRoom { subtree: Some(full) }
-        };
-        Ok(self.support_for_versions(team, lowest, &|it| has_say(it) && full_at(it).is_none())?.or(Err(why)))
-    }
-
-    /// Those in which the witness has said that it lacks a live roster of `team` that could decide, and that is not held here.
-    fn meetings_with_witnesses_behind(&self, team: &Scope, lowest: u64) -> crate::store::Result<Vec<u64>> {
-        let mut meetings = Vec::new();
-        for agreement in self.agreements.iter() {
-            for lacked in &agreement.lacked_by_witness {
-                if self.trust.view().lacks_too(lacked, team, lowest)? && self.trust.is_live(&lacked.0)? {
-                    meetings.push(agreement.meeting);
-                    break;
-                }
-            }
-        }
-        Ok(meetings)
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Scope};
 use meetsync::platform::Clock;
-use meetsync::{Device, Outcome, Platform, Settings};
+use meetsync::{Device, Outcome, Platform, Settings, Staleness};
+use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
@@ -219,4 +220,26 @@ fn nor_if_that_roster_is_its_signers_second_of_the_version_in_force() {
     let roster = |(version, listed)| net.roster(&net.teams[0][0], version, &net.teams[0][..listed]);
     let version = version_by_word_of_full_depot(&net, &[(1, 3), (2, 6)].map(roster), &[roster((2, 5))]);
     assert_eq!(version, None, "it answers");
+}
+
+#[test]
+fn a_handover_is_stale_while_the_device_or_its_witness_awaits_a_roster_of_the_leaver() {
+    let net = Network::new();
+    let (leaver, other) = (&net.teams[0][0], &net.teams[3][0]);
+    let removal = [net.roster(leaver, 1, &net.teams[0][..5])];
+    let [depot, gate] = [16, 17].map(|at| Node::new(&net, at, &[]));
+    depot.fill_disk();
+    depot.hear(&removal);
+    depot.disk.leave_free(1 << 30);
+    gate.meet(&depot);
+    let stale =
+        |of: &Member| [&depot, &gate].map(|it| it.handover_progress(&of.key()).unwrap().preview.stale);
+    assert!(matches!(
+        stale(leaver),
+        [Some(Staleness::FactAwaited { .. }), Some(Staleness::NotAgreed { .. })]
+    ));
+    assert_eq!(stale(other), [None, None]);
+    give(&depot, &removal);
+    gate.meet(&depot);
+    assert_eq!(stale(leaver), [None, None]);
 }

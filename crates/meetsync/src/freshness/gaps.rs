@@ -1,0 +1,130 @@
+//! Two devices can agree and both lack a fact: one that found no room, or that damage has taken.
+//!
+//! Every answer that a further roster could change gets its support from [`AnswerContext::support_for_all_of`].
+
+use itertools::Itertools;
+
+use super::support::HasSay;
+use super::{AnswerContext, NoAnswer, Staleness, Support};
+use crate::fact::Scope;
+use crate::ingest::{Awaited, LackedRoster, may_replace};
+use crate::meeting::Agreement;
+use crate::store::{self, Subtree, View};
+
+/// The facts of which an answer needs all.
+#[derive(Clone, Copy)]
+pub(super) enum Subject<'a> {
+    /// Its admins, and its rosters from this version up.
+    Team(&'a Scope, u64),
+    /// What is signed in these subtrees.
+    Below(&'a [Subtree]),
+}
+
+impl Subject<'_> {
+    fn overlaps(self, view: &View, full: &Subtree) -> store::Result<bool> {
+        match self {
+            Self::Team(team, _) => team
+                .and_above()
+                .map(|it| view.has_admin_in(full, &it))
+                .process_results(|mut all| all.contains(&true)),
+            Self::Below(tops) => Ok(tops.iter().any(|top| top.holds(full) || full.holds(top))),
+        }
+    }
+
+    fn includes_awaited(self, view: &View, fact: &Awaited) -> store::Result<bool> {
+        match self {
+            Self::Team(team, lowest) => fact.matters_to(view, team, lowest),
+            Self::Below(tops) => Ok(tops.iter().any(|top| top.holds(&fact.chain))),
+        }
+    }
+
+    fn includes_lacked(self, lacked: &LackedRoster) -> bool {
+        match self {
+            Self::Team(team, lowest) => may_replace(lacked, team, lowest),
+            Self::Below(tops) => tops.iter().any(|top| top.holds(&lacked.0)),
+        }
+    }
+}
+
+impl AnswerContext<'_> {
+    /// The support that `find` gets from the witnesses with no known gap in `subject`, unless this device has one.
+    pub(super) fn support_for_all_of(
+        &self,
+        subject: Subject,
+        find: impl Fn(HasSay) -> Result<Support, NoAnswer>,
+    ) -> Result<Support, NoAnswer> {
+        let behind = self.meetings_with_witnesses_behind(subject)?;
+        let find = |has_say: HasSay| find(&|it| has_say(it) && !behind.contains(&it.meeting));
+        let mut support =
+            self.with_room(Some(subject), self.support_by_witnesses_with_room(subject, find)?)?;
+        if let Subject::Team(team, lowest) = subject {
+            support = self.with_second_word_on_admins(team, lowest, support)?;
+        }
+        let awaited = self.awaited(|fact| subject.includes_awaited(self.trust.view(), fact))?;
+        Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+    }
+
+    /// Takes `support` away if a part of `subject` could have been left out for want of room. Without one, that goes for
+    /// the enrollment of any admin or device.
+    ///
+    /// A yes for a chain needs no room: a revocation is always taken, and no other fact can undo a yes.
+    pub(super) fn with_room(&self, subject: Option<Subject>, support: Support) -> Result<Support, NoAnswer> {
+        let oldest = support.as_ref().ok().and_then(|index| self.agreements.get(*index));
+        if self.ledger.store().is_low_on_space()
+            || oldest.is_some_and(|oldest| self.ledger.has_declined_with_room_since(oldest.as_of))
+        {
+            return Ok(Err(Staleness::NoRoom { subtree: None }));
+        }
+        let view = self.trust.view();
+        for full in self.ledger.without_room(view)?.iter().filter(|_| support.is_ok()) {
+            if subject.map_or(Ok(true), |it| it.overlaps(view, full))? {
+                return Ok(Err(Staleness::NoRoom { subtree: full.last().copied() }));
+            }
+        }
+        Ok(support)
+    }
+
+    /// A witness may have declined a roster in a subtree of which this device holds too little to find it full.
+    fn support_by_witnesses_with_room(
+        &self,
+        subject: Subject,
+        find: impl Fn(HasSay) -> Result<Support, NoAnswer>,
+    ) -> Result<Support, NoAnswer> {
+        let (view, support) = (self.trust.view(), find(&|_| true)?);
+        let have_all_room = || self.agreements.iter().all(|it| it.full_at_witness.is_empty());
+        if support.is_err() || !self.holds_only_part() || have_all_room() {
+            return Ok(support);
+        }
+        let admins = match subject {
+            Subject::Team(team, _) => self.trust.admins_of(team, view.caps().team_admins)?,
+            Subject::Below(tops) => Some(tops.to_vec()),
+        };
+        let matters = |full: &&Subtree| {
+            admins.as_ref().is_none_or(|all| all.iter().any(|it| full.holds(it)))
+                || matches!(subject, Subject::Below(tops) if tops.iter().any(|top| top.holds(full)))
+        };
+        let full_at =
+            |it: &Agreement| it.full_at_witness.iter().filter(matters).find_map(|it| it.last().copied());
+        let Some(full) = self.agreements.iter().find_map(|it| full_at(it)) else { return Ok(support) };
+        let why = if self.is_only_briefed {
+            Staleness::NotCaughtUp
+        } else {
+            Staleness::NoRoom { subtree: Some(full) }
+        };
+        Ok(find(&|it| full_at(it).is_none())?.or(Err(why)))
+    }
+
+    /// Those in which the witness has said that it lacks a live part of `subject` that is not held here.
+    fn meetings_with_witnesses_behind(&self, subject: Subject) -> store::Result<Vec<u64>> {
+        let mut meetings = Vec::new();
+        for agreement in self.agreements.iter() {
+            for lacked in agreement.lacked_by_witness.iter().filter(|it| subject.includes_lacked(it)) {
+                if self.trust.view().lacks_too(lacked)? && self.trust.is_live(&lacked.0)? {
+                    meetings.push(agreement.meeting);
+                    break;
+                }
+            }
+        }
+        Ok(meetings)
+    }
+}
