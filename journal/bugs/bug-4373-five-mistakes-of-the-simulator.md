@@ -12,4 +12,4 @@
 
 The first account of 1800098814 spoke of two revocations that were left out. On `2d3048cc` we counted 129, and the device refuses about all. A first bound went by the cheapest revocation in the call, and would have allowed 680.
 
-**Test.** `five_sound_fleets_that_the_judges_once_blamed`. Like all seeds, their stories change with the code.
+**Test.** `sound_fleets_that_the_judges_once_blamed`. Like all seeds, their stories change with the code.

@@ -1,9 +1,11 @@
-# Bug 4501: a full disk keeps only the name of a notice, although the home has room
+# Bug 4501: a full disk kept only the name of a notice
 
-**Found by** the simulator, `--bulletins --seed 4200010185`, which fails on `2d3048cc` too. **Open.**
+**Found by** the simulator, `--bulletins --seed 4200010185`. **The judge was wrong.** No fix of the product bred it.
 
-A device has been repaired, has not caught up, and has a bad sector in its home. With a full disk, it is handed a notice that revokes a trusted key, and an enrollment. It refuses both as `DiskFull`, so nothing is acknowledged. In the end both homes have the key's name, but not its revocation, and hold only 443 bytes of revocations. So the revocation is not in force once there is room. The device refuses, and the contract's judge passes the seed.
+A full disk refused a notice as `DiskFull`. The home kept only the key's name, so the revocation was not in force once there was room. The device refused about that key.
 
-Why only the name is kept was not traced. The callers of `keep_names_of` are the place to begin. No fix was tried.
+**Cause.** The home was nearly empty at the end of the run, but not at that moment. A flood had left 64,592 of its 131,072 bytes in use, and 164,842 were charged to the keys above that key. So the notice was beyond its share, where only a name is promised. The judge allows for that (`note_flood`), but did so only if the whole call failed, and not if single facts were refused.
 
-**Test.** `a_notice_that_a_full_disk_declined_comes_into_force`, marked.
+**Fix.** It works out the share in both cases. The product is unchanged.
+
+**Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.

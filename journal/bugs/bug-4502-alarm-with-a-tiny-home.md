@@ -1,7 +1,11 @@
-# Bug 4502: a device with a tiny home needs its operator after harm to one disk
+# Bug 4502: a device with a tiny home needed its operator
 
-**Found by** the simulator, `--bulletins --seed 4200002923`. **Open.** The seed passes on `2d3048cc`. Whether a later fix bred the bug or only changed the story is unknown.
+**Found by** the simulator, `--bulletins --seed 4200002923`. **It is a case of bug 1341,** which the judge did not recognise. No fix of the product bred it.
 
-The home has 105 bytes for revocations and 1 for names. The log is lost and repaired, and then an old file of the home is put back. The second disk is never corrupted. The device ends in the alarm: it refuses everything, and no meeting cures that. The step that raises the alarm was not found, and no fix was tried.
+The home has 105 bytes for revocations and 1 for names. The device ended in the alarm, which no meeting cures.
 
-**Test.** `harm_to_one_disk_needs_no_operator_although_the_home_is_tiny`, marked.
+**Cause.** While its log was missing, its operator handed in a revocation. The call failed, and not even the key's name had room. That raises the alarm by design. The old file that was put back later played no part. The judge forgot such a revocation once a peer had brought it, but the device cannot know that this was the one.
+
+**Fix.** The judge notes that names may have been dropped, if a damaged store is given revocations and its home may lack room for their names. The product is unchanged.
+
+**Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.

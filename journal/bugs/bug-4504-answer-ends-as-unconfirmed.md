@@ -1,7 +1,11 @@
-# Bug 4504: a meeting with a further witness ends an answer
+# Bug 4504: an answer ended as unconfirmed in a meeting with a further witness
 
-**Found by** the simulator, `--seed 4200011084`. **Open.** The seed passes on `2d3048cc`. Whether a later fix bred the bug or only changed the story is unknown.
+**Found by** the simulator, `--seed 4200011084`. **The judge was wrong.** No fix of the product bred it.
 
-A device with small allowances loses its power and its seal, and has two partial meetings. It answers about a key that is enrolled below two roots. In the middle of a meeting with a root, and with the same facts, it refuses about that key as `Unconfirmed`. The cause was not traced, and no fix was tried.
+A device with small allowances answered about a key that is enrolled below two roots. With the same facts, it then refused as `Unconfirmed`.
 
-**Test.** `a_further_witness_does_not_end_an_answer`, marked.
+**Cause.** The key's first chain lacked a second word all along, and the answer rested on the second chain. Then the device declined facts in a full subtree on that chain, which ends its agreement there: limit E. A refusal gives the first chain's reason. That is true, and its cure works. But the judge knew limit E only by a reason that names the full subtree.
+
+**Fix.** The judge also counts it under limit E if the key has live chains outside the unconfirmed branch, and each lies in a full subtree. The product is unchanged.
+
+**Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.

@@ -1,11 +1,11 @@
 # Bug 4522: a depot refuses about a team for as long as its only witness awaits a roster
 
-**Found by** the simulator, `--partial --seed 4200009957`. **Open.**
+**Found by** the simulator, `--partial --seed 4200009957`. **The judge was wrong,** since the fix of [bug 4100](bug-4100-a-witness-lacks-a-roster.md), whose stated cost this is.
 
-One depot's full disk declined a roster. After the faults had ended, the other depot still refused about `north/a` as `not_agreed`, in spite of three complete meetings.
+One depot's full disk declined a roster. After the faults had ended, the other depot still refused about `north/a` as `not_agreed`.
 
-**Likely cause,** by reading only, since this fleet's trace shows no messages: the cost that [bug 4100](bug-4100-a-witness-lacks-a-roster.md) states. The first depot names the roster in `Lacks` until it gets it or gives it up, a period later. The judge of this fleet allows such a wait only to the device whose own disk had trouble.
+**Cause.** The first depot names the roster in `Lacks` until it gets it, or gives it up after a period. The judge demanded an answer at once, which is the wrong yes of bug 4100.
 
-Answering on that witness's word would bring back bug 4100. The judge is unchanged.
+**Fix.** The judge puts that one question off, if the witness has had trouble with its disk, refuses about the team itself, and lacks a deciding roster or an admin of it that was handed in. All else is judged at once. Then a period passes, the devices meet again, and the answer is demanded. The product is unchanged.
 
-**Test.** `a_depot_answers_again_although_…` is marked.
+**Test.** `a_depot_answers_again_although_the_other_once_had_a_full_disk`.

@@ -54,6 +54,7 @@ pub struct Contact {
     pub full_before_restart: RefCell<Vec<Vec<Key>>>,
     /// The smaller of the two sides' caps on the subtrees that they leave out.
     pub most_left_out: usize,
+    pub warnings: RefCell<super::Warnings>,
     /// How often the device had been looked at by then.
     pub calls: u64,
 }

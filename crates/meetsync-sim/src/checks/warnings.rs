@@ -6,13 +6,28 @@ use meetsync::meeting::wire::{Message, NewsMessage};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
-use super::Question;
+use super::{Observer, Question};
 
 #[derive(Clone, Default)]
 pub struct Warnings {
     /// A peer, and the first bytes of a key that it has called revoked.
     revoked: Vec<(Key, [u8; 8])>,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
+}
+
+impl Observer {
+    /// Whether a peer's word since the start has ended an answer. One that lacks a roster ends only its own earlier word.
+    pub(super) fn is_warned(&self, question: &Question, why: &Staleness) -> bool {
+        let Staleness::NotAgreed { subtree } = why else { return false };
+        self.contacts.iter().any(|contact| {
+            let warnings = contact.warnings.borrow();
+            let has_met_twice = || self.contacts.iter().filter(|it| it.peer == contact.peer).count() > 1;
+            subtree.is_some_and(|key| warnings.call_revoked(&self.model, question, key))
+                || (warnings.lack_roster(&self.model, question)
+                    && self.time.now() - contact.began < self.period
+                    && has_met_twice())
+        })
+    }
 }
 
 impl Warnings {
@@ -24,11 +39,6 @@ impl Warnings {
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
-    }
-
-    pub fn explain(&self, held: &Model, question: &Question, why: &Staleness) -> bool {
-        let Staleness::NotAgreed { subtree } = why else { return false };
-        subtree.is_some_and(|key| self.call_revoked(held, question, key)) || self.lack_roster(held, question)
     }
 
     /// Whether a peer above `key` has called it revoked, on a live chain of the key that is asked about.

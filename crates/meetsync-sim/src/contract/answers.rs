@@ -15,6 +15,7 @@ use crate::question::{Question, Reply};
 impl Record {
     /// It was asked at `time`. A slow disk may have made the reply come later.
     pub fn replied(&mut self, question: &Question, reply: &Reply, time: Duration) -> Kept {
+        let has_caught_up = !matches!(reply, Reply::Refusal(_)) && self.has_caught_up();
         let age = match reply {
             Reply::Refusal(error) => return self.refused(question, error),
             Reply::Verdict(key, answer) => {
@@ -32,12 +33,7 @@ impl Record {
                 self.check_team(team, &self.witnesses_of(answer, time)?).map(|()| answer.age_seconds)
             }
         }?;
-        let witness = match reply {
-            Reply::Verdict(_, answer) => answer.witness,
-            Reply::Roster(_, answer) => answer.witness,
-            Reply::Refusal(_) => None,
-        };
-        let may_answer = self.has_caught_up() || self.may_answer_early(question, witness);
+        let may_answer = has_caught_up || self.may_answer_early(question);
         promise!(self, NoStaleTrust, may_answer, "answers {question:?}, and has not caught up on its past");
         self.answered(question, time.saturating_sub(Duration::from_secs(age + 1)));
         Ok(())
@@ -142,7 +138,10 @@ impl Record {
     fn witnesses_of<T>(&self, answer: &Answer<T>, time: Duration) -> Kept<Vec<&Met>> {
         let Answer { witness, age_seconds, .. } = answer;
         let recent = self.recent_meetings(self.terms.period.min(Duration::from_secs(age_seconds + 1)), time);
-        let witnesses = recent.filter(|met| self.held.is_trusted_peer(met.peer)).collect_vec();
+        let takes_any_word = !(self.is_new && self.is_behind) || self.is_briefed();
+        let counts =
+            |met: &&Met| self.held.is_trusted_peer(met.peer) && (takes_any_word || self.is_above(met));
+        let witnesses = recent.filter(counts).collect_vec();
         let has_met = witnesses.iter().any(|met| Some(met.peer) == *witness);
         promise!(self, NoStaleTrust, has_met, "answers, but {witness:?} was no witness {age_seconds} s ago");
         Ok(witnesses)
@@ -155,9 +154,8 @@ impl Record {
             .filter(move |met| met.may_count.get() && time - met.began < age)
     }
 
-    /// A new device may answer about admins, devices and its own team, once a key above it has told it of all the revoked
-    /// admins and devices (limit H). Before that, only on such a key's own word, or on a revocation alone.
-    fn may_answer_early(&self, question: &Question, witness: Option<Key>) -> bool {
+    /// A new device may answer about admins, devices and its own team, once it has met a key above it (limit H).
+    fn may_answer_early(&self, question: &Question) -> bool {
         let (held, own) = (&self.held, self.key());
         let is_own_team = |team: &Scope| held.live_grants(own).any(|grant| grant.scope == *team);
         let is_covered = |key: Key| {
@@ -165,24 +163,29 @@ impl Record {
                 || held.member_chains(key).next().is_some()
                 || held.live_grants(key).any(|grant| is_own_team(&grant.scope))
         };
-        let has_briefed = |met: &Met| {
+        self.is_new
+            && question.key().is_none_or(is_covered)
+            && (question.team().is_none_or(is_own_team)
+                || question.key().is_some_and(|key| held.revoked.contains(&key)))
+            && self.meetings.iter().any(|met| self.is_above(met))
+    }
+
+    fn is_above(&self, met: &Met) -> bool {
+        met.may_count.get() && self.held.grants_of(self.key()).any(|grant| grant.above.contains(&met.peer))
+    }
+
+    /// Whether a key above it has told it of all the revoked admins and devices. Until then no other's word counts.
+    fn is_briefed(&self) -> bool {
+        let held = &self.held;
+        self.meetings.iter().filter(|met| self.is_above(met)).any(|met| {
             let (mut marks, holds) = (met.peer_held.revoked.iter(), met.peer_holds.borrow());
             let is_lacked = |key: &Key| {
                 let is_live = |above: &[Key]| held.none_revoked(above) && holds.none_revoked(above);
                 !held.revoked.contains(key)
                     && met.peer_held.member_chains(*key).any(|chain| is_live(&chain[..chain.len() - 1]))
             };
-            met.may_count.get()
-                && held.grants_of(own).any(|grant| grant.above.contains(&met.peer))
-                && (witness.is_none_or(|witness| witness == met.peer)
-                    || !marks.any(is_lacked)
-                    || self.excuse(Limit::B, !met.is_honest, &"a briefing"))
-        };
-        self.is_new
-            && question.key().is_none_or(is_covered)
-            && (question.team().is_none_or(is_own_team)
-                || question.key().is_some_and(|key| held.revoked.contains(&key)))
-            && self.meetings.iter().any(|met| has_briefed(met))
+            !marks.any(is_lacked) || self.excuse(Limit::B, !met.is_honest, &"a briefing")
+        })
     }
 
     /// Whether it has its past, or has since got all that some peer began a meeting with.

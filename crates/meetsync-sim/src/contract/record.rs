@@ -132,6 +132,8 @@ pub struct Record {
     pub(super) rewrites: u64,
     /// Since it last lost facts.
     pub(super) meetings: Vec<Rc<Met>>,
+    /// How many of those began before it last lost its power, which ends every agreement.
+    pub(super) meetings_before_boot: usize,
     /// All its meetings, and those of a device whose snapshot it has taken.
     pub(super) offers: Vec<Rc<Met>>,
     /// What its peers have added to each subtree.
@@ -180,6 +182,7 @@ impl Record {
             losses: 0,
             rewrites: 0,
             meetings: Vec::new(),
+            meetings_before_boot: 0,
             offers: Vec::new(),
             bytes_taken: BTreeMap::new(),
             given: HashMap::new(),
@@ -231,6 +234,9 @@ impl Record {
 
     pub fn stopped(&mut self, has_lost_power: bool) {
         self.has_booted |= has_lost_power;
+        if has_lost_power {
+            self.meetings_before_boot = self.meetings.len();
+        }
         self.unlisted();
     }
 
@@ -287,7 +293,7 @@ impl Record {
 
     pub(super) fn lose_past(&mut self) {
         (self.is_behind, self.losses) = (true, self.losses + 1);
-        (self.meetings, self.bytes_taken, self.is_new) = Default::default();
+        (self.meetings, self.meetings_before_boot, self.bytes_taken, self.is_new) = Default::default();
     }
 
     pub fn asked_to_compact(&mut self) {

@@ -74,6 +74,7 @@ impl Record {
         self.upsets += u64::from(has_found_damage);
         if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
             let is_excused = self.excuse(Limit::E, self.names_full_subtree(error), question)
+                || self.excuse(Limit::E, self.are_other_chains_full(question, error), question)
                 || self.excuse(Limit::B, self.has_only_witness_recanted(error), question);
             promise!(
                 self,
@@ -112,9 +113,20 @@ impl Record {
             .any(|chain| self.has_reached(level, &chain))
     }
 
+    /// Whether it wants a second word on a branch, and the key lies outside that too, but only in full subtrees.
+    fn are_other_chains_full(&self, question: &Question, error: &Error) -> bool {
+        let (Some(key), Error::Stale(Staleness::Unconfirmed { branch })) = (question.key(), error) else {
+            return false;
+        };
+        let others = self.held.live_grants(key).filter(|it| !it.chain_to(key).contains(branch)).collect_vec();
+        let is_full =
+            |above: &[Key]| (2..=above.len()).any(|depth| self.has_reached(Level::Full, &above[..depth]));
+        !others.is_empty() && others.iter().all(|grant| is_full(&grant.above))
+    }
+
     fn has_only_witness_recanted(&self, error: &Error) -> bool {
         let counts = |met: &&Rc<Met>| met.may_count.get() && self.held.is_trusted_peer(met.peer);
-        let meetings = self.meetings.iter().filter(counts).collect_vec();
+        let meetings = self.meetings[self.meetings_before_boot..].iter().filter(counts).collect_vec();
         let [earlier @ .., last] = &meetings[..] else { return false };
         matches!(error, Error::Stale(Staleness::NotAgreed { .. }))
             && last.is_recanted.get()

@@ -91,8 +91,8 @@ impl Link {
             let [own, peers] = [index, 1 - index].map(|end| nodes[self.ends[end].node].can_show_whole_copy());
             self.contact(index).remembers.set(own && (peers || is_from_liar));
         }
-        let (peer, node) = (self.contact(index).peer, &mut nodes[self.ends[index].node]);
-        node.observer.warnings.hear(peer, message);
+        let peer = self.contact(index).peer;
+        self.contact(index).warnings.borrow_mut().hear(peer, message);
         self.encounter.warnings(index).hear(peer, message);
         let held = [1 - index, index].map(|end| nodes[self.ends[end].node].observer.model.clone());
         let end = &mut self.ends[index];

@@ -83,6 +83,9 @@ impl Node {
         self.observer.maybe_doubted.extend(keys);
         if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_home() {
             self.record.may_have_left_unstored(keys);
+            if self.may_lack_room_for_names(0) {
+                self.record.may_have_dropped_names();
+            }
         }
         let of_stored = if !keys.is_empty() && self.has_small_home() { self.names_of_stored() } else { 0 };
         self.observer.may_have_alarm |= self.may_lack_room_for_names(of_stored);

@@ -47,6 +47,7 @@ pub fn draw_mix(rng: &mut Rng) -> Vec<Event> {
 impl Fleet {
     fn hand_in(&mut self, mut facts: Vec<Fact>) -> Checked {
         self.rng.shuffle(&mut facts);
+        self.handed_in.extend(facts.iter().cloned());
         let index = self.running();
         let phone = &mut self.phones[index];
         let intakes = phone.device.as_ref().and_then(|device| device.add_facts(&facts).ok());

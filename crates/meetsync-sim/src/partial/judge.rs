@@ -219,8 +219,11 @@ impl Fleet {
                     // Limit A: the peer whose fact it has declined may be gone.
                     Error::Stale(Staleness::FactAwaited { .. }) => phone.has_had_disk_trouble,
                     // Its only witness has said that it awaits one, and gives that up after a period.
-                    Error::Stale(Staleness::NotAgreed { .. })
-                        if may_wait && question.team().is_some_and(|team| witness.awaits_for(team)) =>
+                    Error::Stale(Staleness::NotAgreed { .. } | Staleness::WitnessUntrusted { .. })
+                        if may_wait
+                            && question
+                                .team()
+                                .is_some_and(|team| witness.awaits_for(team, &self.handed_in)) =>
                     {
                         waits = true;
                         true
@@ -236,9 +239,18 @@ impl Fleet {
 }
 
 impl Phone {
-    fn awaits_for(&self, team: &Scope) -> bool {
-        let reply = self.device.as_ref().map(|device| device.roster(team));
-        self.has_had_disk_trouble && matches!(reply, Some(Err(Error::Stale(Staleness::FactAwaited { .. }))))
+    /// Whether it refuses about `team` after trouble with its disk, and lacks a roster or an admin of it that was `handed_in`.
+    fn awaits_for(&self, team: &Scope, handed_in: &[Fact]) -> bool {
+        let Some((device, held)) = self.device.as_ref().zip(self.held()) else { return false };
+        let lowest = held.roster(team).map_or(0, |(version, _)| version);
+        let decides = |fact: &&Fact| match fact.body() {
+            Body::Roster(roster) => roster.team == *team && roster.version >= lowest,
+            Body::Enrollment(terms) => terms.role == Role::Admin && terms.scope.holds(team),
+            _ => false,
+        };
+        self.has_had_disk_trouble
+            && device.roster(team).is_err()
+            && handed_in.iter().filter(decides).any(|fact| !held.holds(fact))
     }
 
     fn keeps_fact(&self, model: &Model, fact: &Fact) -> bool {

@@ -9,7 +9,7 @@ mod judge;
 mod phone;
 
 use fastrand::Rng;
-use meetsync::fact::{Key, Scope};
+use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Caps, Outcome, Session, Settings, Side};
 use meetsync_testkit::{Model, VirtualClock, scope};
 
@@ -37,6 +37,8 @@ struct Fleet {
     rounds: Vec<Model>,
     /// The keys that have signed more than their allowance. Devices differ in their subtrees.
     flooders: Vec<Key>,
+    /// To any device, whatever became of them.
+    handed_in: Vec<Fact>,
 }
 
 struct Link {
@@ -99,7 +101,7 @@ impl Fleet {
             phone.is_away = index >= DEPOTS && one_in(&mut rng, 3);
             phones.push(phone);
         }
-        let (links, flooders) = Default::default();
+        let (links, flooders, handed_in) = Default::default();
         Self {
             rng,
             time,
@@ -109,6 +111,7 @@ impl Fleet {
             links,
             rounds: vec![model_of([])],
             flooders,
+            handed_in,
         }
     }
 

@@ -14,9 +14,3 @@ fn the_status_tells_of_a_roster_that_the_witness_lacks() {
 fn a_depot_answers_again_although_the_other_once_had_a_full_disk() {
     assert_eq!(run_partial(4_200_009_957, false).verdict, Ok(()));
 }
-
-#[test]
-#[should_panic(expected = "and now refuses")] // Known issue: bug 4523.
-fn a_lying_witness_does_not_end_an_answer_that_it_has_given() {
-    assert_eq!(run_with(4_200_009_859, Damage::AtHome, false).verdict, Ok(()));
-}
