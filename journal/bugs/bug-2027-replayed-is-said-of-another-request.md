@@ -8,4 +8,6 @@ It now keeps a keyed 32-bit fingerprint of the signer, the team and the body. An
 
 `test_only_the_request_that_counted_is_called_replayed`, in `honest_refusals/test_read_rightly.py`, shows it. The cost is 4 bytes for each challenge in a page of 64 that has had a yes: at most 4 MiB, and nothing for strangers' calls.
 
-**Open:** a retry after two minutes or a restart is `expired` although it counted, and a sender who then signs again has it carried out twice. To tell would take a record of every yes on disk. `docs/requests.md` now says so, and to put an id in the body. The marked test is beside the first.
+A retry after two minutes was `expired` too, although its fingerprint was still there. The deadline now binds only a challenge that is unspent, which costs nothing. `a_retry_after_two_minutes_learns_that_it_counted` shows it.
+
+**Open:** a retry after a restart, or a million further challenges, is `expired` although it counted, and a sender who then signs again has it carried out twice. To tell would take a record of every yes on disk. `docs/requests.md` now says so, and to put an id in the body. The marked test is beside the first.

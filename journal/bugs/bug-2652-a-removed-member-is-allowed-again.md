@@ -4,7 +4,7 @@
 
 A removal is only an absence from one roster. The member is allowed again if an admin who was away signs a higher version, or if the admin who removed him is revoked.
 
-[One design](../rejected-removals.md) was modelled and rejected. No fix was built.
+[One design](../rejected-removals.md) was modelled and rejected. A narrower one was [built, and not taken](#an-attempt).
 
 `test_outranked_removals.py` has a marked test of each case.
 
@@ -24,3 +24,15 @@ If the device refuses in the first, one revoked thief stops the answers about ev
 **The remover is revoked: it holds.** Nothing dates the removal, and a device that never got it holds what it would if there had been none. So verdicts would differ after a complete meeting. One sentence goes too far: a revoked thief's further removals do not travel, so it could not renew them.
 
 **A higher version: it is no proof.** The device holds the live edit, and so can tell the case apart. A refusal there was only modelled, and in the model it ended every such yes. Its price is recorded, but this is a choice for the rule that the highest version wins, and a fix is left to try.
+
+## An attempt
+
+[The patch](bug-2652-refuse-while-flagged.patch) refuses a yes while the member is flagged as brought back. `test_an_admin_who_is_away_adds_two_others` passes with it on real daemons. The other marked test still fails. The simulator gave the same number of answers in 100 seeds, so it says nothing of this.
+
+It was not taken, for reasons that come from reading:
+
+- Only an admin's edit ends that refusal, and promise 10 says that meetings do.
+- It borrows a reason whose cure is false. A true one is new to the API, the bindings and every judge.
+- Each yes would read all the team's edits, which a stolen admin can multiply.
+
+None of that shows that no fix exists. It would need a new reason, a lookup of one key's edits, and a decision about promise 10.

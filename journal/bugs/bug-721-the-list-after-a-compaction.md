@@ -33,3 +33,9 @@ The subkey that is listed after a wipe remains, and is expected to fail in `test
 
 A tablet with 3 million facts, none of them a member's revocation, lost its store (`215e0d4c`). `list revocations` went from no row to 200,000, or 95 MB of JSON, and said that more follow.
 After a provision and one meeting it had none again. So the list is useless until the device has caught up. That world has no cut-off subkey, which would have stayed.
+
+## The two histories
+
+After a wipe and a complete meeting, a device holds a key's revocation by its sponsor, and no enrollment of either, since both are cut off. In one history the sponsor was a tablet and the key its subkey. In the other they were an admin and her stolen tablet. The consents in a revocation name no role, so the bytes are the same.
+
+Only a second copy that records the role would tell them apart, which is a new format. It was not built. Such a device's list now has [the gap `cut_off`](bug-3383-a-wiped-device-calls-its-lists-complete.md).

@@ -43,3 +43,9 @@ No later meeting tells them apart either, as long as its witness lacks the copie
 It holds for the bug. After a complete meeting with a witness that lacks the copies, the two devices hold the same, and a refusal would never end after a theft.
 
 It does not cover the marked test, whose device has met nobody since the revocation. A refusal until the next complete meeting would pass that, and would end. That window is still a choice, which the promise of an immediate no justifies.
+
+## An attempt
+
+[The patch](bug-83-refuse-until-a-meeting.patch) refuses about a cut-off key until a complete meeting after the revocation. The marked test passes with it.
+
+But 25 of the simulator's first 100 seeds fail, where none did. Twenty-one only because the no now cites a witness, and one for the reason that the patch borrows. In three, a device that had answered goes on to refuse, since its witness has fallen. So a no would rest on a witness, where today it rests on the revocation alone. And the denial remains after any witness that lacks the copies. It was rejected.

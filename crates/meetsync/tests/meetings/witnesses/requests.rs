@@ -166,6 +166,15 @@ fn a_request_is_good_once_here_and_now() {
 }
 
 #[test]
+fn a_retry_after_two_minutes_learns_that_it_counted() {
+    let fixture = Fixture::new();
+    let request = fixture.sign(&fixture.net.teams[0][1], &[], false);
+    fixture.verify(&request, Need::Member).unwrap();
+    fixture.wait(600);
+    assert_eq!(fixture.verify(&request, Need::Member), Err(Denial::Replayed));
+}
+
+#[test]
 fn a_restart_does_not_let_a_request_in_again() {
     let mut fixture = Fixture::new();
     let request = fixture.sign(&fixture.net.teams[0][1], &[], false);

@@ -77,13 +77,13 @@ impl Challenges {
         now: Duration,
     ) -> Result<(&mut Page, usize), Denial> {
         let opened = self.secret.and_then(|secret| open(&secret, challenge));
-        let (serial, _) = opened.filter(|(_, deadline)| now.as_secs() < *deadline).ok_or(Denial::Expired)?;
+        let (serial, deadline) = opened.ok_or(Denial::Expired)?;
         let first_page = self.issued.div_ceil(PAGE_SLOTS) - self.spent.len() as u64;
         let place = (serial / PAGE_SLOTS).checked_sub(first_page);
         let page = place.and_then(|place| self.spent.get_mut(place as usize)).ok_or(Denial::Expired)?;
         let slot = (serial % PAGE_SLOTS) as usize;
         match page.as_ref().map_or(UNSPENT, |page| page[slot]) {
-            UNSPENT => Ok((page, slot)),
+            UNSPENT if now.as_secs() < deadline => Ok((page, slot)),
             spender if spender == fingerprint => Err(Denial::Replayed),
             _ => Err(Denial::Expired),
         }
