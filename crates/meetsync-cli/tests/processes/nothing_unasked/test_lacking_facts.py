@@ -176,6 +176,20 @@ class Removals(TwoRegions):
         self.assertIsNone(enrolled["roster"])
         self.assertTrue(enrolled["successor"]["may_be_dropped"])
 
+    def test_a_compacted_store_keeps_its_gap_through_an_older_snapshot(self):
+        self.root.ok("snapshot", self.home / "stick")
+        self.rescue_after_a_compaction(does_admin_fall=True)
+        self.root.stop()
+        self.root.ok("provision", self.home / "stick")
+        self.assertEqual(self.root.ok("list", "devices").get("gap"), "cut_off")
+
+    def test_a_compacted_stores_snapshot_hands_on_its_gap(self):
+        depot = self.root.sponsor("depot")
+        self.rescue_after_a_compaction(does_admin_fall=True)
+        self.root.ok("snapshot", self.home / "stick")
+        depot.ok("provision", self.home / "stick")
+        self.assertEqual(depot.ok("list", "devices").get("gap"), "cut_off")
+
     def test_control_it_gets_its_place_if_no_admin_of_its_team_has_fallen(self):
         self.assertIsNotNone(
             self.rescue_after_a_compaction(does_admin_fall=False)["roster"]

@@ -23,7 +23,7 @@ impl Device {
     }
 
     /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
-    /// enrollments, and takes back those that it can.
+    /// enrollments, and takes back those that it can. It counts as compacted or repaired if that one does.
     #[doc(hidden)]
     pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
         self.store().carry_over_remnants(old.store())?;

@@ -164,7 +164,7 @@ impl Store {
         if old.carry_remnants(&old.view()?, &self.view()?, 0, |_, _| Ok(()))? > 0 {
             self.rewrite_log(Keep::AllAndRemnantsOf(old), None, &mut |_, _| ())?;
         }
-        Ok(())
+        if old.view()?.was_rebuilt() { self.mark_rebuilt() } else { Ok(()) }
     }
 
     /// Gives `write` the remnants of `old` whose facts `held` lacks, in the form for a new log that begins at `start`,
