@@ -34,3 +34,5 @@ It also fails three tests of [the claim](../../docs/promises.md#what-else-the-ma
 
 **A second independent check** agrees with the first: on Android this is a trade, and not forced. To refuse in both histories costs one meeting, needs no thief, and stops nobody for good. The patch is a real attempt, but it was rejected for its cost: it does end the yes that needs no meeting at all.
 The fix for cleared memory holds on real daemons, and its test fails at `2d3048cc`.
+
+**A lead, not built.** As we recall it, Android 11 keeps 128 bytes of an app's beyond its death (`setProcessStateSummary`). They could hold the flag of expiry. That needs a callback into the app, and a phone to try it on.

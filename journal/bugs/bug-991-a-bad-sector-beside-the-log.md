@@ -51,3 +51,5 @@ Until then both look alike. To answer is to say yes for K on the word of a witne
 
 **An independent check of that argument,** by reading: the two histories are alike, and to refuse is right in both. In the first, too, a yes for K would break promise 3.
 It covers only a sector that has, or may have, an only copy. One whose revocations are all still in the home is not limit C, and nothing here shows that a device could not find that out. That part is open without a proof, and gives no wrong answer.
+
+Two ways to find that out were weighed, by reading, and not built. A home that was never rewritten may still lack some: it may have been made anew, and a snapshot's revocations pass it by. And the sector's length proves nothing, since a revocation that only the home has can be as long as one that only the sector had.

@@ -36,6 +36,8 @@ pub struct Health {
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
     is_compacted: AtomicBool,
+    /// The last repair has failed for want of room.
+    pub lacks_room: AtomicBool,
     on_damage: OnceLock<DamageHandler>,
     is_silent: bool,
     /// A failed read has cut a meeting, and nobody has looked since whether the whole log does.
@@ -74,7 +76,11 @@ impl Health {
         if self.is_compacted.load(Ordering::Acquire) {
             return Err(StoreError::Rewritten);
         }
-        self.damage().map_or(Ok(()), |what| Err(StoreError::Damaged(what.clone())))
+        let Some(what) = self.damage() else { return Ok(()) };
+        Err(StoreError::Damaged(match self.lacks_room.load(Ordering::Relaxed) {
+            true => format!("{what}; the disk is too full for the repair, so free some space"),
+            false => what.clone(),
+        }))
     }
 
     /// Returns `result`, and records the damage if it reports any.

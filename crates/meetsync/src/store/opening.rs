@@ -68,7 +68,12 @@ impl Store {
             disk.create(Self::CONFIRMED_AGAIN)?;
         }
         if options.has_chosen_keep {
-            manifest.widen(&*disk, options.keep)?;
+            match manifest.widen(&*disk, options.keep) {
+                Err(StoreError::Full) => tracing::warn!(
+                    "`keep` stays as it was, since the disk is full; free some space, and start again"
+                ),
+                widened => widened?,
+            }
         }
         options.keep = manifest.coverage.keep.clone();
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];

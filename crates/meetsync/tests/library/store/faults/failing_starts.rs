@@ -294,3 +294,46 @@ fn such_cursors_skip_and_repeat_nothing() {
 fn nor_do_those_after_many_revocations() {
     assert_cursors_last(65);
 }
+
+fn damaged_on_a_full_disk(net: &Network) -> Tablet<'_> {
+    let tablet = Tablet::new(net, &net.teams[20][0], &[], settings());
+    tablet.store.corrupt(super::support::LOG, |log| log.truncate(log.len() - 1));
+    tablet.store.fill_up();
+    let tablet = tablet.restart();
+    try_maintenance(&tablet);
+    tablet
+}
+
+#[test]
+#[should_panic(expected = "too full for the repair")] // Known issue: bug 5002.
+fn an_admin_revokes_while_her_repair_lacks_room() {
+    let net = Network::new();
+    damaged_on_a_full_disk(&net).device.plan_revocation(net.teams[20][4].key()).unwrap();
+}
+
+#[test]
+fn a_repair_that_lacks_room_says_so() {
+    let net = Network::new();
+    let tablet = damaged_on_a_full_disk(&net);
+    let refusal = tablet.device.status().unwrap_err().to_string();
+    assert!(refusal.contains("damaged") && refusal.contains("free some space"), "{refusal}");
+    tablet.store.make_room();
+    try_maintenance(&tablet);
+    tablet.device.status().unwrap();
+}
+
+#[test]
+fn a_wider_keep_waits_for_a_start_with_room() {
+    let (net, disk) = (Network::new(), FaultyDisk::default());
+    let kept_of = |scopes: &[&str]| {
+        let keep = scopes.iter().map(|scope| scope.parse().unwrap()).collect();
+        let platform = Platform { disk: Arc::new(disk.clone()), ..net.platform() };
+        let settings = meetsync::Settings { keep, ..settings() };
+        Device::open(platform, net.teams[20][4].identity(), settings).unwrap().keep().len()
+    };
+    assert_eq!(kept_of(&["a"]), 1);
+    disk.fill_up();
+    assert_eq!(kept_of(&["a", "b"]), 1);
+    disk.make_room();
+    assert_eq!(kept_of(&["a", "b"]), 2);
+}
