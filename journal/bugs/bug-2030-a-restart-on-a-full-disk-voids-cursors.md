@@ -26,3 +26,5 @@ Every record is longer than 64 bytes. So up to that number, only one record's st
 **Cost.** Up to 64 records are read for such a cursor, and an unknown one takes 64 more small reads. Other cursors are unchanged.
 
 **What is left.** A cursor beyond the 64th revocation that the log has not taken still ends with a restart. A larger count would fit several starts, and each would weaken the check. The marked test is `nor_do_those_after_many_revocations`.
+
+The simulator's observer kept a raw position beside its cursor, and trusted it while the cursor held. After this fix it could read from the middle of a record, and so mark a sound store as damaged (seeds 7001341 with `--wide-damage` and 7001603 with `--resuming`). It now reads everything again if that position has moved.

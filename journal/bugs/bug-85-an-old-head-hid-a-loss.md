@@ -63,3 +63,9 @@ To refuse in the first is to refuse after each such power cut, and devices that 
 **It holds where the copies were put back.** The files of the two histories are the same, and a refusal after every torn write would leave a team that loses power together with no witness.
 
 **It does not hold where a power cut made the two unsynced copies old.** Those files are the same only because we leave out a sync. That is a cost, so this bug is **partly fixed**. The case still takes a power cut within the system's time for writing back, an old `head` and damage to the log. By reading, the second folder also says nothing about commits of release 0.2.0, or about those since it was replaced under a running device.
+
+## A third sync: built, and not kept
+
+[The patch](bug-85-a-third-sync.patch) syncs the second folder's copy before a commit is acknowledged, unless the home has all its records. Its test, with a power cut, an old `head` and a cut log, fails without it and passes with it. An ordinary commit then waits for three syncs in a row, and not two.
+
+With it, seed 6 of `--wide-damage` failed as `Durable`: after an old disk, a repair and a last power cut, a device lacked a revocation that it had acknowledged. The seed passes without the patch. **That was not traced,** and may be an older bug that the patch only brings into this seed. So the case stays open, with a fix left to finish.
