@@ -5,6 +5,7 @@ from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh, may_be_enrolled_since
 from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
+from ..judge.lost_rosters import witness_lacks_roster
 from ..judge.reasons import QUESTIONS, may_be_revoked
 from ..judge.rules import Trust, within
 from .awaited import may_await
@@ -57,7 +58,8 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             keeps_less = history.items.unkept(run, peer) if despite_new_members else any(history.keeps.get(each.device) for each in (run, peer))
             is_finished &= not (subtree and keeps_less and is_kept_since(history, meeting, peer, subtree, held))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
-                return True
+                if call.body or not witness_lacks_roster(history, call, meeting, peer):
+                    return True
     return False
 
 

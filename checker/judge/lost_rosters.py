@@ -1,5 +1,6 @@
 """Which rosters damage can have taken from a device, so that it may await them."""
 from collections.abc import Callable
+from dataclasses import replace
 from functools import cache
 from itertools import groupby
 
@@ -22,6 +23,17 @@ def lacks_roster(history: History, call: Call, held: Trust) -> bool:
     if any(may_have_had(history, run, id) for id in lacked for run in runs):
         return True
     return signer == history.keys[call.run.device] and may_have_signed_unseen(history, call, runs)
+
+
+def witness_lacks_roster(history: History, call: Call, meeting: Call, witness: Run) -> bool:
+    """Whether damage had taken a live roster for the team of `call` from the witness of `meeting`, and the device lacks that too."""
+    team, held, start = call.args.get("team"), call.run.least_trust(call.start), meeting.start - history.skew
+    signers = {history.views[id]["author"] for id in history.catalog.rosters.get(team, ()) if not held.holds(id)}
+    asked = Call(witness, call.op, call.args, start, meeting.end + history.skew)
+    if may_have_signed_unseen(history, asked, runs_up_to_last(history, asked, lambda run: run.on_damage)):
+        signers.add(history.keys[witness.device])
+    refusals = (replace(asked, staleness={"signer": signer}) for signer in signers if not held.finished(signer))
+    return any(lacks_roster(history, refusal, witness.least_trust(start)) for refusal in refusals)
 
 
 def may_follow_lost_roster(history: History, call: Call, held: Trust) -> bool:

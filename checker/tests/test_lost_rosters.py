@@ -3,8 +3,8 @@ import unittest
 
 from .. import contract
 from ..contract.lines import LOCAL
-from ..judge import judge, reasons, verdicts
-from .story import COMPLETE, CUT, stale
+from ..judge import freshness, judge, reasons, verdicts
+from .story import COMPLETE, CUT, NOT_AGREED, stale
 from .witnesses import FIRST, Witnesses, roster
 
 
@@ -44,6 +44,17 @@ class SignsAnew(Damaged):
         self.follow("b", "new")
 
 
+class IsMet(Damaged):
+    def chapters(self):
+        return self.lose, self.meet
+
+    def meet(self):
+        self.link("b")
+        self.start("d", *FIRST, "r1", *self.said("its peer holds", []))
+        self.call("d", "meetings", {**COMPLETE, "witnessed": True}, address=self.said("the witness", "b"))
+        self.ask("d", "roster", NOT_AGREED, None, team=self.said("its peer's team", "t"))
+
+
 class LostRosters(unittest.TestCase):
     def assert_explained(self, lies, is_explained=True):
         found = judge([Damaged(lies).events], 0.001, [contract, reasons]).violations
@@ -76,3 +87,9 @@ class LostRosters(unittest.TestCase):
         for lies in {}, {"version": 2}, {"version": 1}, {"version": 4}, {"it had listed": []}, {"fault": "kill"}, {"it holds": ["r3"]}:
             found = judge([SignsAnew(lies).events], 0.001, [verdicts]).violations
             self.assertEqual(verdicts.ROSTER not in found, lies in ({}, {"version": 2}), lies)
+
+    def test_it_is_no_witness_for_a_team_whose_roster_both_lack(self):
+        others = {"fault": "kill"}, {"it holds": ["r2"]}, {"its peer holds": ["r2"]}, {"its peer's team": "other"}, {"the witness": "r"}
+        for lies in {}, *others:
+            found = judge([IsMet(lies).events], 0.001, [freshness]).violations
+            self.assertEqual(freshness.AVAILABLE in found, bool(lies), lies)
