@@ -193,11 +193,11 @@ class Clients:
             self.ask(device, key=random.choice([None, *self.machine.kit["keys"].values(), *self.revoked.copy()]))
         device.api().follow()
 
-    def heed_warnings(self):
+    def heed_warnings(self, *others):
         """Only thieves come near their allowances, and every coordinator is a guardian of those."""
         hub = self.machine.parts["coordinator"]
-        for warning in hub.api().get("status")["allowances"]:
-            self.revoke_with(warning["key"], [hub])
+        for key in dict.fromkeys(warning["key"] for device in (hub, *others) for warning in device.api().get("status")["allowances"]):
+            self.revoke_with(key, [hub])
 
     def report_theft(self):
         """Half way through, the guardians revoke a running admin. It goes on signing and calling."""

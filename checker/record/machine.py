@@ -175,7 +175,7 @@ class Machine:
                 is_limited = any(map(self.kit["keeps"].get, (device.name, peer)))
                 if report["outcome"] in ("complete", "refused") or is_limited and report["outcome"] == "partial" and not report["unsettled"]:
                     return
-                Clients(self).heed_warnings()  # no meeting is complete while a thief's subtree is full
+                Clients(self).heed_warnings(device)  # no meeting is complete while a thief's subtree is full
                 if device.api().get("status")["standing"] in ("revoked", "cut_off"):
                     return
             time.sleep(0.1)
