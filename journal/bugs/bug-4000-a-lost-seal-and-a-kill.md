@@ -10,4 +10,4 @@ For a while the judge took such a start for a boot. That was undone by [an indep
 So about one seed in 500 to 1,000 with those options fails with "needs an operator, and has not lost every copy".
 
 The marked test is `a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot`.
-Seed 66 with `--at-home`, which CI runs, fails the same way after failed writes and a kill. It is marked too, as `nor_in_the_seed_of_a_lost_seal`. Its seal was not looked at.
+Seed 66 with `--at-home` failed the same way, until the fix of bug 4051 changed its story. It is judged with the other 299 again.

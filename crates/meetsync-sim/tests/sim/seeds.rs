@@ -87,19 +87,10 @@ fn nor_in_100_seeds_with_new_and_partial_devices() {
     }
 }
 
-/// It is one of the 300 below, and is judged apart.
-const SEED_OF_A_LOST_SEAL: usize = 66;
-
-#[test]
-#[should_panic(expected = "north needs an operator")] // Known issue: bug 4000.
-fn nor_in_the_seed_of_a_lost_seal() {
-    assert_eq!(run_with(SEED_OF_A_LOST_SEAL as u64, Damage::AtHome, false).verdict, Ok(()));
-}
-
 #[test]
 fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
     let runs: Vec<_> = (0..300).into_par_iter().map(|seed| run_with(seed, Damage::AtHome, false)).collect();
-    for (seed, run) in runs.iter().enumerate().filter(|(seed, _)| *seed != SEED_OF_A_LOST_SEAL) {
+    for (seed, run) in runs.iter().enumerate() {
         assert_eq!(
             run.verdict,
             Ok(()),
