@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from . import unread
-from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Call, Run
+from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Call, History, Run
+from .reasons import may_have_declined
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
 # A commit that has put so much in force may leave other pending facts to the next.
@@ -70,7 +71,7 @@ def check_refused_snapshot(history, findings, refusal):
 
 
 def check_run(history, findings, run, debt, following):
-    check_health(findings, run)
+    check_health(history, findings, run)
     mended = any(call.body["mended"] for call in run.statuses())
     examined = isinstance(following, dict) and following["event"] == "examined"
     # If a whole audit found nothing to mend, any repair was made by an earlier run that was cut short.
@@ -213,15 +214,21 @@ def check_notices(history, findings, run, debt):
     debt.notices |= run.acks[-1].notices
 
 
-def names_a_fallen_guardian(call: Call) -> bool:
+def names_a_fallen_guardian(history: History, call: Call) -> bool:
+    """Whether the refusal names one of an enrollment's guardians, and the device may know that this one has fallen."""
     guardians = call.args["consent"]["guardians"]["keys"] if call.op == "enrollments" else ()
-    if not call.run.listed_after(call.end):  # It died before it could show what it held.
-        catalog = call.run.catalog
-        return any(catalog.revocations.get(key) for guardian in guardians for lineage in catalog.lineages(guardian) for key in lineage)
-    return any(call.run.most_trust(call.end).standing(key) in ("revoked", "cut_off") for key in guardians)
+
+    def may_have_fallen(guardian: str) -> bool:
+        if may_have_declined(history, call, guardian):
+            return True
+        if not call.run.listed_after(call.end):  # It died before it could show what it held.
+            return any(history.catalog.revocations.get(key) for lineage in history.catalog.lineages(guardian) for key in lineage)
+        return call.run.most_trust(call.end).standing(guardian) in ("revoked", "cut_off")
+
+    return any(may_have_fallen(key) for key in guardians if f"the guardian {key[:8]} " in call.complaint)
 
 
-def check_health(findings, run):
+def check_health(history, findings, run):
     """A crash or a power loss is not damage, and nothing but a full disk excuses a failure."""
     findings.count("starts")
     if run.death:
@@ -238,7 +245,7 @@ def check_health(findings, run):
         elif call.error == "failed":
             findings.count("requests that failed")
             findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
-        elif call.error == "bad_request" and names_a_fallen_guardian(call):
+        elif call.error == "bad_request" and names_a_fallen_guardian(history, call):
             findings.count("enrollments refused for a fallen guardian")
         elif call.error in ("bad_request", "no_such_endpoint", "too_large"):
             findings.require(False, RUNNING, call, f"a documented request got {call.error}")

@@ -39,6 +39,7 @@ class Call:
     free: float = math.inf  # bytes of the disk, which are on record only if they were few
     staleness: dict = None  # of a refusal
     asked_as: str = None  # if `op` stands for another way to ask the same
+    complaint: str = ""  # about a bad request
 
     def __str__(self):
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
@@ -252,6 +253,8 @@ class History:
                 call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
                 if call.error == "stale":
                     call.staleness = body["error"]["stale"]
+                if call.error == "bad_request":
+                    call.complaint = body["error"].get("message", "")
                 if call.op in ("access", "verifications") and (call.body or {}).get("why") not in BAD_REQUESTS:
                     call.op, call.asked_as = "allowed", call.op
             elif kind == "start":

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
-from .history import DAMAGE, Run
+from .history import DAMAGE, Call, History, Run
 from .lost_rosters import lacks_roster
 from .rules import within
 
@@ -78,16 +78,21 @@ def may_be_true(history, call, said, before, after):
             witnesses = (history.keys[visit.peer.device] for visit in run.visits if visit.start <= call.end and call.start <= visit.end + period)
             rests_on = (lineage for key in (call.args.get("key"), *witnesses) for lineage in history.catalog.lineages(key))
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
-            # What a run declines waits for the next, which can begin before the disk has room.
-            earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
-            # What a damaged store was handed waits for its key's enrollment, and is stored a moment after that is back.
-            return any(each.tight_since <= call.end or each.on_damage for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
+            return concerns_it and may_have_declined(history, call, staleness["key"])
         case "enrolled_since":
             return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)
         case reason:
             return reason == "not_agreed"
+
+
+def may_have_declined(history: History, call: Call, key: str) -> bool:
+    """Whether the device may have seen a revocation of `key` that is not yet in force there."""
+    # What a run declines waits for the next, which can begin before the disk has room.
+    earlier = [each for each in history.runs_of[call.run.device] if each.start < call.run.start][-1:]
+    # What a damaged store was handed waits for its key's enrollment, and is stored a moment after that is back.
+    return any(each.tight_since <= call.end or each.on_damage for each in (call.run, *earlier)) and may_be_revoked(history, key)
 
 
 def may_be_revoked(history, key):

@@ -10,13 +10,13 @@
 Both now rest on [edits](../roster-edits.md), and 0.1.0 signs none. The journal said so. But some twenty tests were given an edit beside each removal, and none kept the facts that every existing store holds. So the second case had no test, and the first only one for the narrower bug 31.
 
 ## Fix
-The first case had none [at first](#how-it-ended). It would be the guess from the lists that was deleted for breeding bugs.
+The first case has none. It would be the guess from the lists that was deleted for breeding bugs.
 
 The second is fixed: in a late copy, another admin's higher roster with no edit counts as dropping all whom it lacks. That only lets in fewer, but it also shuts out whoever was added meanwhile, until an admin adds them again.
 An empty roster does not count. `a_later_roster_holds_back_no_late_copy_…` has one by the leaver, and requires that the team's tablet keeps its place, as it did under 0.1.0. So a team that 0.1.0 has emptied on purpose can come back, as the plan shows.
 
 ## Tests
-`a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests.
+`a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests. The first is expected to fail.
 
 ## An attempt
 
@@ -24,10 +24,6 @@ An empty roster does not count. `a_later_roster_holds_back_no_late_copy_…` has
 
 Comparing the lists once, at the upgrade, would guess from the same facts. It would also miss every roster that comes later.
 
-## How it ended
+## A second attempt
 
-**Fixed for a team's latest conflict.** There, a list whose signer had signed no edit of the team counts as dropping whom it lacks of the version before. If that version is cut off, it counts as dropping whom it lacks of the rival lists. Only live facts are read, so devices agree. An empty list is taken for a withdrawal, and a signer of the next version has settled his own.
-
-Both marked tests have lost their marks. `a_removal_with_no_edit_is_flagged_while_the_version_before_is_live_…` has the plain case, and `a_withdrawn_version_flags_nobody` the case that broke the first attempt.
-
-**Cost.** No refusal, and no answer changes. `status` reads the lists of three versions of a team with a conflict; not measured. There are flags too many: after a cut-off version, for a member whom the rival added under 0.1.0, and for one whom a third admin or the rival kept knowingly under 0.1.0. `roster add` clears each. [Bug 31](bug-31-a-removal-made-while-apart.md#how-it-ended) has the rest.
+[This patch](bug-1030-the-latest-conflict.patch) reads only live facts, and only a team's latest conflict. There, a list whose signer had signed no edit counts as dropping whom it lacks of the version before, or of the rival lists if that version is cut off. Both marked tests pass with it. It was undone, since it [flagged members whom nobody had dropped](bug-5460-a-flag-for-a-member-whom-nobody-dropped.md), even in a network that never ran 0.1.0.

@@ -11,3 +11,5 @@ It now keeps a keyed 32-bit fingerprint of the signer, the team and the body. An
 A retry after two minutes was `expired` too, although its fingerprint was still there. The deadline now binds only a challenge that is unspent, which costs nothing. `a_retry_after_two_minutes_learns_that_it_counted` shows it.
 
 **Open:** a retry after a restart, or a million further challenges, is `expired` although it counted, and a sender who then signs again has it carried out twice. To tell would take a record of every yes on disk. `docs/requests.md` now says so, and to put an id in the body. The marked test is beside the first.
+
+An independent check read the fix and the checker's judge of `replayed`, which has no deadline either.

@@ -90,8 +90,4 @@ It holds only if no live edit of cora's shows whom she added, as when she too ru
 
 And the price in the second history is a false flag, which stops nobody. So it shows that no rule flags exactly. To be silent there is a choice.
 
-## How it ended
-
-**Partly fixed,** [with bug 1030](bug-1030-removals-that-the-last-release-signed.md#how-it-ended). Where the two histories cannot be told apart, both are now flagged.
-
-A removal by 0.1.0 is still not flagged if it is not in the team's latest conflict, if it emptied the team, or if its admin signed the next version too. To search all versions is what made `status` take 10 s. `a_removal_with_no_edit_stays_flagged_after_a_later_conflict` is marked.
+To flag both histories [was tried, and undone](bug-1030-removals-that-the-last-release-signed.md#a-second-attempt).

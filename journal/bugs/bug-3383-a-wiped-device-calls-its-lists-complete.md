@@ -13,3 +13,5 @@ A tablet moves to a sponsor who is then revoked. Its old admin loses her store, 
 **Cost.** No refusal. Every device that joined after an admin's fall gives its lists a `gap` for good, and each `revoke` there says that there may be a new key. Each list makes a few lookups for each revoked admin.
 
 **What is left.** A device that knew the sponsor, and was away from the move until the fall, still calls its lists complete. It holds the same facts, in the same order, as if the tablet had never moved. To doubt there would make every device doubt, with none left to ask. The missing key is cut off. If a handover brings it back within 30 days with the word on its move, [the revoker is told](bug-4461-the-log-does-not-show-who-knew.md). The marked test is `test_and_one_that_was_away_between_the_move_and_the_fall`.
+
+**An independent check** ran late joiners after a revocation by a root, by a paper and from an urgent bundle: each doubted. A device that was enrolled below the fallen admin, and first caught up after its rescue, did not: it knew the sponsor from its own chain. One more cost: if an admin enrolls and revokes another between two meetings, every other device doubts, even a root, for as long as the first is trusted.

@@ -19,3 +19,5 @@ Nothing simpler does. To tidy an old key away leaves the same facts as to revoke
 **Cost.** No refusal, and nothing in a meeting. Once the revocation is in force, `revoke` makes the search that `status` does, and may replace one small file; not measured. Whoever tidied a key away is told of its device's next move too, until she revokes either old key.
 
 If the file is lost, as in a wipe, or the key was revoked by an earlier release or a paper, she is told of moves that she knew. Revoking the key again ends that. The loss also forgets a revocation of hers that came second, of which no fact is kept.
+
+An independent check timed 15 revocations among 3,200 members with no moves, in a debug build. The medians were 13 to 18 ms, and 17 to 20 ms before the fix.

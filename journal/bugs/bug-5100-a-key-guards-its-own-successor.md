@@ -11,3 +11,5 @@ A member was promoted with an invitation that named her team as guardians, herse
 **Tests.** `test_nor_erases_the_key_that_is_to_guard_its_next`, and `the_key_that_a_request_gives_up_is_not_enrolled_as_its_guardian`.
 
 **Cost.** She needs an invitation without her own key, or names her guardians herself.
+
+An independent check reran the first case, and ran the bindings with a revoked guardian and with the old key: `test_not_for_a_guardian_that_is_revoked_or_is_the_old_key`.

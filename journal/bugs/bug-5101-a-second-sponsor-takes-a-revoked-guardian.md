@@ -11,3 +11,5 @@ An invitation proposed a guardian, which was then stolen and revoked. A member a
 **Tests.** `test_fallen_guardians.py`.
 
 **Cost.** Such a device needs another invitation. Nothing in a meeting.
+
+An independent check reran the first case, and one with a revocation that the disk had declined. Both are refused. It found [bug 5461](bug-5461-the-judge-of-a-fallen-guardian.md).

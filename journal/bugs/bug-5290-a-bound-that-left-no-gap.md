@@ -7,3 +7,5 @@ The search reads eight words of each kind by a revoked device. If its word on it
 Reaching either bound without that word now makes the list incomplete.
 
 Test: `a_revoked_devices_own_word_behind_many_others_is_found_or_owned_up_to`. Cost: no refusal and no read. A revoked device with eight such words makes every admin's `status` say that there may be more, until a compaction.
+
+An independent check read the fix, and found nothing.

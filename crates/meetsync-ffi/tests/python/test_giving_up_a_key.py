@@ -5,6 +5,7 @@ import shutil
 from meetsync import (
     AppError,
     Device,
+    Guardians,
     Invitation,
     MeetsyncError,
     MoveRisk,
@@ -47,11 +48,12 @@ class GivingUp(NetworkTest):
     def revoke(self, device):
         self.root.revoke(self.root.plan_revocation(device.key()))
 
-    def assert_refused(self, device, old, inviter, reason):
+    def assert_refused(self, device, old, inviter, reason, guardians=None):
         subkey = self.subkey(device)
         with self.assertRaisesRegex(MeetsyncError, reason):
             new_signer().request(
                 Invitation.read(inviter.invite()),
+                guardians,
                 old=old,
                 device=device,
                 give_up_key=True,
@@ -69,6 +71,15 @@ class GivingUp(NetworkTest):
         self.meet(tablet, self.root)
         for inviter in stolen, below, tablet:
             self.assert_refused(tablet, old, inviter, "cannot enroll this device")
+
+    def test_not_for_a_guardian_that_is_revoked_or_is_the_old_key(self):
+        tablet, old = self.member(self.root)
+        stolen, _ = self.member(self.root)
+        self.revoke(stolen)
+        self.meet(tablet, self.root)
+        for key in stolen.key(), old.key():
+            guardians = Guardians(keys=[key], quorum=1)
+            self.assert_refused(tablet, old, self.root, "the guardian", guardians)
 
     def test_not_for_another_network(self):
         foreign = self.keep(Device.found(self.folder("foreign"), new_signer()))

@@ -3,8 +3,8 @@
 //! A key is flagged if that roster contradicts the highest live [edit](crate::fact::RosterEdit) that names it. A key that
 //! has only taken the place of its device's earlier keys answers for the edits that name those.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
@@ -41,20 +41,13 @@ impl Trust<'_> {
     /// All of a team's undone edits, as one conflict at the highest of their versions.
     pub(crate) fn undone_edits(&self, team: &Scope) -> Result<Option<Conflict>> {
         let mut mentions = self.view.mentions(team, None)?.peekable();
-        if mentions.peek().is_none() && self.view.contested_rosters(team)?.next_chain()?.is_none() {
+        if mentions.peek().is_none() {
             return Ok(None);
         }
         let Some(in_force) = self.apparent_roster(team)? else { return Ok(None) };
         // An edit above the roster in force is in conflict, or its roster has yet to come.
         let counted = self.only_live(mentions.filter_ok(|one| one.version <= in_force.version));
-        let (mut members, left_out) =
-            counted.process_results(|mentions| self.compare(&in_force, mentions))??;
-        for (place, version) in self.dropped_without_an_edit(team, &in_force)? {
-            let own = &mut members[place].own;
-            if own.is_none_or(|edit| edit.version < version) {
-                *own = Some(Decision { version, drops: true });
-            }
-        }
+        let (members, left_out) = counted.process_results(|mentions| self.compare(&in_force, mentions))??;
         let mut brought_back = Vec::new();
         for (key, Member { own, of_earlier_keys }) in in_force.members.iter().zip(members) {
             if let Some(Decision { version, drops: true }) = own.or(of_earlier_keys)
@@ -71,42 +64,6 @@ impl Trust<'_> {
         let [brought_back, left_out] =
             [brought_back, left_out].map(|undone| undone.into_iter().map(|(key, _)| key).collect());
         Ok(Some(Conflict { brought_back, left_out, ..self.conflict(team, version, &listings)? }))
-    }
-
-    /// Release 0.1.0 signs no edit. So in the latest conflict, a list whose signer had never signed one counts as dropping
-    /// whom it lacks of the version before. Gives their places in the roster in force, each with that conflict's version.
-    fn dropped_without_an_edit(&self, team: &Scope, in_force: &InForce) -> Result<Vec<(usize, u64)>> {
-        let mut latest = Vec::new();
-        self.add_conflicts(team, in_force.version, 1, &mut latest)?;
-        let Some(Conflict { version, .. }) = latest.pop() else { return Ok(Vec::new()) };
-        let window = self.window(self.view.rosters(team)?, version.saturating_add(1), 3)?;
-        let lists_at = |version: u64| -> Result<Vec<_>> {
-            window.get(&version).into_iter().flatten().map(|one| self.view.roster_at(one.at)).collect()
-        };
-        if window.range(..version).next().is_none() {
-            return Ok(Vec::new());
-        }
-        let (before, lists, next) =
-            (lists_at(version - 1)?, lists_at(version)?, lists_at(version.saturating_add(1))?);
-        let was_listed = |key: &Key| match before.is_empty() {
-            // That version is cut off, so any member of a rival list may have been in it.
-            true => lists.iter().any(|(rival, _)| rival.lists(key)),
-            false => before.iter().all(|(roster, _)| roster.lists(key)),
-        };
-        let edits = self.view.mentions(team, None)?.filter_ok(|one| one.version <= version);
-        let editors: HashSet<_> = edits.map_ok(|one| one.via).try_collect()?;
-        let mut dropped = Vec::new();
-        for (list, fact) in &lists {
-            // An empty list withdraws a version, and whoever signed the next one has seen his own.
-            if !list.members.is_empty()
-                && !editors.contains(&self.view.signed_under(fact))
-                && next.iter().all(|(_, next)| next.author() != fact.author())
-            {
-                let places = in_force.members.iter().positions(|key| !list.lists(key) && was_listed(key));
-                dropped.extend(places.map(|place| (place, version)));
-            }
-        }
-        Ok(dropped)
     }
 
     /// What is said of each member, and the keys that were last added but are not listed. No roster

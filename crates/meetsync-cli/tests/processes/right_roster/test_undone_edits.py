@@ -60,6 +60,20 @@ class UndoneEdits(Region):
     def test_a_person_who_is_shown_them_has_decided(self):
         self.assertEqual(self.flags_after_settling(is_asked=True), [])
 
+    def test_nobody_is_flagged_whom_nobody_dropped(self):
+        self.sam.ok("roster", "add", TEAM, self.added)
+        self.gather(self.sam)
+        self.sam.ok("roster", "sign", TEAM, self.member, self.dropped, self.added)
+        self.omar.meet(self.sam)
+        self.omar.ok("roster", "sign", TEAM, self.member, self.dropped, self.added)
+        self.dana.ok("roster", "add", TEAM, self.spare[1])  # out of range
+        for _ in range(2):
+            self.dana.ok("roster", "sign", TEAM, self.member, self.dropped, *self.spare[:2])
+        self.root.ok("revoke", self.sam.key, "--yes")
+        for admin in self.omar, self.dana:
+            admin.meet(self.root)
+        self.assertEqual(self.root.ok("status")["conflicts"], [])
+
 
 if __name__ == "__main__":
     unittest.main()
