@@ -20,3 +20,5 @@ With a partial device, the leader owes the revocation of any member that may add
 **Test.** `nor_does_an_admin_that_falls_at_the_listener_among_many_others` leaves her unsettled without this fix, also with those of bugs 1770 and 2604. The first record is gone, so that it had this very cause is inferred.
 
 **Cost.** Such a revocation goes out of turn, unpacked, and counts towards the 128 late facts. No refusal.
+
+An independent check had 3 or 140 admins fall at either real daemon, at random flights of meetings with a partial device. Between devices of this release, it found only [bug 5420](bug-5420-a-second-burst-undid-the-first-take-up.md).

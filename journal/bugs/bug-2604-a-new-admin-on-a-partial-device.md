@@ -20,3 +20,5 @@ It costs no byte and no refusal, and works with a leader of 0.2.0.
 **Tests.** `a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled` and `nor_does_one_that_reaches_either_side_or_both_whoever_calls` both failed before.
 
 **Left.** If the admin reached only the partial caller, in mid-meeting, that refuses about her teams until its next meeting. It cannot tell a leader that lacks her from one that has just heard of her fall. `a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer` is marked.
+
+An independent check gave either real daemon new admins at random flights of meetings with a partial device. None was left unsettled, unless the caller ran 0.2.0.

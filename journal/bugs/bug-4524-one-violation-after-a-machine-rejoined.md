@@ -7,3 +7,5 @@
 A killed lab's watchdog ends its nodes only afterwards. The lab that rejoined could start a node while the former process still had the folder, and `serve` rightly refused with `in_use`.
 
 A machine that rejoins now waits until its nodes' folders are free. Test: `a_machine_waits_for_the_last_processes_of_its_former_life`, which failed before. The fleet's test is unchanged. It costs the product nothing.
+
+An independent check read the change. It touches no judge, and a folder that stays locked still fails the run.

@@ -10,3 +10,5 @@ A partial device's report tells the two cases apart by its reason, so a team of 
 **Test.** `peers_that_keep_other_scopes_end_no_rumor` failed before.
 
 **Cost.** A whole hub tells all its partial peers, and so does any device while a subtree is full. The quota of such rounds is unchanged. No refusal.
+
+An independent check reran the first case on real daemons. The gate denied the member after 2.1 s.

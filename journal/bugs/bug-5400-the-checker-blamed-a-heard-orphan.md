@@ -7,3 +7,5 @@
 Since that fix a hearer takes the revocation of a cut-off key, if it trusts the signer. The judge of datagrams had been taught that, but the judge of what travels still demanded a meeting. Nearly always some meeting overlapped, and hid the mistake. In all three kept records, a datagram for that very key had been answered with `revoked` between the two listings.
 
 The judge now allows just that: such a datagram between those listings, a held enrollment, and a signer that was not known to have fallen. The rooms for orphans are counted as before. The three records pass. Test: `checker/tests/test_heard_orphans.py`, whose first case failed before, and whose four cases just outside the rule are still reported. It costs the product nothing.
+
+An independent check read the excuse against the hearer's code and the judge of datagrams. It takes the signer as fallen on the same terms as that judge, which still holds each reply to the facts.

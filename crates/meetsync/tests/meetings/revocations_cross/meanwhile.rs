@@ -105,6 +105,28 @@ fn also_if_it_held_their_revocations_before_and_the_same_subtree_has_other_facts
     }
 }
 
+#[test]
+fn also_if_a_second_burst_comes_just_as_the_first_is_taken_up() {
+    let net = Network::new();
+    let bursts = [12, 13].map(|team| {
+        let (revocations, enrollments) = lost_subkeys(&net, team);
+        revocations.into_iter().interleave(enrollments).collect_vec()
+    });
+    for second in 4..30 {
+        let (tablet, depot) = net.pair(&[]);
+        give(&depot, &net.filler(5));
+        let mut flight = 0;
+        let reports = meet_through(&tablet, &depot, |to, bytes| {
+            flight += 1;
+            if let Some(burst) = [3, second].iter().position(|at| *at == flight) {
+                give(&depot, &bursts[burst]);
+            }
+            to.receive(bytes);
+        });
+        assert!(reports.iter().all(|it| it.outcome == Outcome::Complete), "{second}: {reports:?}");
+    }
+}
+
 fn dial_when_due(net: &Network, schedule: &mut Schedule) {
     while let Next::Wait { time } = schedule.next_task() {
         net.clock.advance(time.unwrap());
