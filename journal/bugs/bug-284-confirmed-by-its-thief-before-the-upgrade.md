@@ -60,3 +60,6 @@ A first store that 0.1.0 or 0.2.0 has converted already has no mark, and is like
 
 **Still open, as an independent check found.** The folder of that very test still says yes for its thief if 0.1.0 or 0.2.0 has converted it first. They left `first-chain` only where the log began with a chain of three keys, and the thief chooses that order.
 They left no other sign of a conversion, so a fix would have to doubt every released store that is not its key's first. That is the attempt above, on released fleets, and was not tried again. The marked test is `test_by_its_thiefs_snapshot_and_converted_by_a_release`.
+
+**Two histories for that case,** by argument and not by a run. The [twin folders](#what-is-still-open) differ only in the store's random id, and a conversion reads nothing but the folder. So they are still twins after a release has converted both.
+To refuse in the thief's, a device must refuse in the root's, and so in every provisioned store of a released fleet.

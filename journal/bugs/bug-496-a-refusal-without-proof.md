@@ -40,3 +40,10 @@ This covers any refuser that may not revoke the named key. One that may, such as
 
 **An independent check of that argument,** by reading: it holds for a refuser that may not revoke the key. Refusing would let one thief stop answers outside its subtree, again and again.
 It does not cover a root, coordinator or admin that has only a name for a key below it. That is neither forced nor tried. It also takes for granted that the proof had no room, which is limit A.
+
+## A refuser above the device
+
+**Fixed.** A refusal without proof now ends a device's agreements if it comes from a key above it on a live chain. That key could revoke it, so its thief gains nothing. `nor_does_one_whose_name_is_kept_by_a_key_above_it` failed before.
+It costs no byte. An honest key says that only to a device that has fallen.
+
+**Still open** for any other refuser, by the two histories above. The device also answers again after a later meeting with a witness that has not heard, since it has no revocation to keep.

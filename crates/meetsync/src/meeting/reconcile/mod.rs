@@ -25,7 +25,7 @@ use itertools::Itertools;
 pub use leader::CutSearches;
 use leader::Leader;
 
-use super::limits::{MAX_PARTS, USUAL_PARTS};
+use super::limits::{BACKLOG_BYTES, MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
@@ -159,8 +159,9 @@ impl Reconciler {
     }
 
     /// Whether this is the leader, it has found a backlog, and no search for revocations needs the link.
-    pub fn is_in_backlog(&self) -> bool {
-        matches!(self, Self::Leader(leader) if leader.has_backlog && !leader.is_searching_for_revocations())
+    pub fn is_in_backlog(&self, moved_bytes: u64) -> bool {
+        let Self::Leader(leader) = self else { return false };
+        (leader.has_backlog || moved_bytes > BACKLOG_BYTES) && !leader.is_searching_for_revocations()
     }
 
     /// The follower waits for the leader to hang up, unless they had the same items from the start.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Fact, FactId, Key, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::transport::{Next, Schedule};
 use meetsync::{Device, Outcome, Report};
@@ -193,6 +193,25 @@ fn assert_the_latest_roster_crosses(versions: u64) {
 #[test]
 fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
     assert_the_latest_roster_crosses(50);
+}
+
+#[test]
+fn the_latest_roster_overtakes_a_backlog_of_a_few_long_ones() {
+    let net = Network::new();
+    let (admin, members) = (&net.teams[10][0], &net.teams[10]);
+    let for_team = |team: u32| Member { scope: scope(&format!("{}/x{team}", admin.scope)), ..admin.clone() };
+    let key = |number: u32| Key(FactId::of(&number.to_le_bytes()).0);
+    let long = |team| for_team(team).roster_on(1, 1, (0..200).map(|member| key(200 * team + member)));
+    let backlog = (0..150).map(long).collect_vec();
+    let removals = (150..154).map(|team| net.roster(&for_team(team), 2, &members[..5])).collect_vec();
+    both_ways(|order| {
+        let (depot, phone) = net.pair(&[]);
+        [&backlog, &removals].into_iter().for_each(|facts| give(&depot, facts));
+        let [dialer, listener] = order([&depot, &phone]);
+        net.meet(dialer, listener, 3.0);
+        assert!(count_held(&phone, &backlog) < backlog.len());
+        assert_eq!(count_held(&phone, &removals), removals.len(), "they wait behind the backlog");
+    });
 }
 
 #[test]
