@@ -8,3 +8,6 @@ A meeting that has moved 64 KB now has a backlog too.
 **Test.** `the_latest_roster_overtakes_a_backlog_of_a_few_long_ones`.
 
 **Cost.** Such a meeting sends under 1 KB of names each way. No refusal.
+
+**Partly fixed.** That test failed before, and passes. But `checker/dialing.py` still fails: the hub has the removal after 3 s, and the gates deny only after 43 s. That was not traced, and has no marked test.
+By reading, the hub goes on receiving the same admin's backlog, which pushes her removal out of its 32 latest rosters ([bug 3273](bug-3273-a-removal-waits-behind-a-backlog.md)).
