@@ -16,6 +16,7 @@ pub struct Accounts {
     mark_search: MarkSearch,
     /// The spans whose marks the peer has asked about, until they are answered.
     asked: Vec<Span>,
+    most_open: usize,
     /// The bytes of the marks that either side has listed.
     listed_bytes: u64,
 }
@@ -29,13 +30,11 @@ pub enum Reply {
 
 impl Accounts {
     pub fn new(parameters: &Parameters, caps: &Caps) -> Self {
+        let most_open = if parameters.takes_several_questions { MAX_QUESTIONS } else { 1 };
         // On a slow link, a late revocation would wait for seconds behind the lists.
-        let (salt, most_asked) = (
-            &parameters.salt,
-            if parameters.takes_several_questions && !parameters.is_slow { MAX_QUESTIONS } else { 1 },
-        );
+        let (salt, most_asked) = (&parameters.salt, if parameters.is_slow { 1 } else { most_open });
         let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt, most_asked, caps));
-        Self { salt: *salt, left_behind, mark_search, asked: Vec::new(), listed_bytes: 0 }
+        Self { salt: *salt, left_behind, mark_search, asked: Vec::new(), most_open, listed_bytes: 0 }
     }
 
     pub fn note_full(&mut self, subtree: &Subtree) {
@@ -74,7 +73,7 @@ impl Accounts {
 
     pub fn hear_of_marks(&mut self, host: &Host, message: MarkMessage) -> Result<Option<Reply>> {
         match message {
-            MarkMessage::Ask(_) if self.asked.len() == MAX_QUESTIONS => return Err(Failure::OUT_OF_TURN),
+            MarkMessage::Ask(_) if self.asked.len() == self.most_open => return Err(Failure::OUT_OF_TURN),
             MarkMessage::Ask(span) => self.asked.push(span.resolve()?),
             MarkMessage::Listed(List(marks)) => {
                 let lacked = self.mark_search.hear_list(&host.view()?, &marks)?;

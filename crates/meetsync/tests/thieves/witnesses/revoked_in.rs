@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use meetsync::fact::{Body, Role};
-use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
+use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, Offer, RevokedIn, WireSpan};
 use meetsync::store::address::{self, Tier};
 use meetsync::{Allowances, Device, Error, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, last_words, outdated, raw, subtree_of};
+use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, outdated, raw, subtree_of};
 
 fn tight_device(net: &Network) -> Device {
     let allowances = Allowances { device_bytes: 1000, team_bytes: 200_000, ..Default::default() };
@@ -115,6 +115,17 @@ fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
         call.say(flight.into_iter().map(Message::Marks));
         assert_ended_because(call.session.finish(), why);
     }
+}
+
+#[test]
+fn so_does_a_second_question_by_a_peer_that_has_not_offered_several() {
+    let net = Network::new();
+    let offer = Offer { features: Offer::default().features & !Offer::SEVERAL_QUESTIONS, ..Offer::default() };
+    let channel = channel_of(&net.teams[3][3], Side::Listener).offering(offer);
+    let mut call = Call::over(channel, Side::Listener, &tight_device(&net));
+    call.say([Message::RevokedIn(RevokedIn::default())]);
+    call.say(vec![Message::Marks(MarkMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()))); 2]);
+    assert_ended_because(call.session.finish(), "out of turn");
 }
 
 /// It would not say which revoked keys it has in its full subtree, so nothing may rest on its word.

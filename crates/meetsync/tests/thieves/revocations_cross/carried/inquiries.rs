@@ -64,7 +64,7 @@ fn one_behind_any_number_of_pages_that_differ() {
 }
 
 /// The peer holds more dead keys than it asks about, and the thief's came first.
-fn assert_one_crosses_after_dead_keys_of_team(team: usize) {
+fn behind_dead_keys_of_team(team: usize) -> (Device, Device, Member) {
     let net = Network::new();
     let (thief, admin) = (&net.teams[team][0], &net.teams[3][0]);
     let (lost, enrollments) = enrolled(&net, admin, Role::Device, 9000);
@@ -73,8 +73,13 @@ fn assert_one_crosses_after_dead_keys_of_team(team: usize) {
     let puppets = enrolled(&net, thief, Role::Device, 9000).1;
     let carrier = device(&net, &net.teams[20][4], &[&enrollments, &revocations, &fall[..]].concat());
     let peer = device(&net, &net.teams[22][4], &[&puppets, &enrollments[4500..4501], &fall].concat());
+    (carrier, peer, lost[4500].clone())
+}
+
+fn assert_one_crosses_after_dead_keys_of_team(team: usize) {
+    let (carrier, peer, lost) = behind_dead_keys_of_team(team);
     complete(&carrier, &peer);
-    assert!(is_revoked(&peer, &lost[4500]), "it stayed behind");
+    assert!(is_revoked(&peer, &lost), "it stayed behind");
     // Its own 9,000 dead keys cost it 24 KB at most.
     assert!(complete(&carrier, &peer)[1].bytes_sent < 40_000);
 }
@@ -328,18 +333,10 @@ fn nor_does_keeping_the_list_of_dead_keys() {
 
 #[test]
 fn further_meetings_bring_one_behind_more_dead_keys_than_are_asked_about() {
-    let team = 3;
-    let net = Network::new();
-    let (thief, admin) = (&net.teams[team][0], &net.teams[3][0]);
-    let (lost, enrollments) = enrolled(&net, admin, Role::Device, 9000);
-    let revocations = lost.iter().map(|key| net.revoke(admin, key)).collect_vec();
-    let fall = [net.revoke(&net.root, &net.coordinators[0])];
-    let puppets = enrolled(&net, thief, Role::Device, 9000).1;
-    let carrier = device(&net, &net.teams[20][4], &[&enrollments, &revocations, &fall[..]].concat());
-    let peer = device(&net, &net.teams[22][4], &[&puppets, &enrollments[4500..4501], &fall].concat());
+    let (carrier, peer, lost) = behind_dead_keys_of_team(3);
     let has_crossed = |_| {
         complete(&carrier, &peer);
-        is_revoked(&peer, &lost[4500])
+        is_revoked(&peer, &lost)
     };
     assert!((0..200).any(has_crossed));
 }
