@@ -100,3 +100,8 @@ The replaced tests and judges were read against the old ones:
 - **Wider than the rule:** the simulator holds no orphan against a room, and excuses any that stays behind once the giver has over 512 in all. The history checker counts a signer's room only between two readings, and the flood search no subtree's room. So none of them could see bugs 146 and 148, and only `thieves/revocations_cross/carried/` guards those.
 - **Bug 54's expected failure** panicked on its new case, so its old one no longer ran. That loosens nothing while it is expected to fail.
 - **`the_largest_mark_fits_a_slot`** (`bc02bb7d`) was wrong: it counted the two bytes of each default lineage twice. A mark has two lineages of at most 20 bytes, so the new figure is the true largest size.
+
+## Taking every orphan
+
+**Tried, and not kept** ([patch](bug-13-no-rooms.patch)). Without the rooms both marked tests pass, and four other tests in `carried/bounds.rs` fail. One tablet's thief then plants all its 12,288 revocations in place of 3,072, and none is ever deleted.
+Any larger room leaves [the two histories](#what-is-left) as they are.

@@ -53,3 +53,7 @@ So each of its yeses is one that a whole, confirmed device gives after seeing th
 The test is `a_partial_witness_gives_a_whole_one_no_yes_for_a_key_that_was_revoked_in_another_scope`.
 
 **Cost.** A new whole device that meets only partial ones gives no yes. It needs a whole one after each restart and once in each period, until it has caught up. No thief can bring that about.
+
+## No small fix is left
+
+Nothing more was built. The marked test is history 2 itself: its phone gets the enrollment only after its last meeting with the depot. So a rule that passes it without new data from the depot also refuses every fresh key of a team that is alone. New data is the filter above, which a thief can fill.

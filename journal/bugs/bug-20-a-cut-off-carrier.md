@@ -50,3 +50,8 @@ A second check was of the names. It found bug 147, on real daemons. By reading, 
 
 A third check was of the turns, on real daemons. It found that a slow disk ([bug 310](bug-310-a-slow-disk-ends-a-carriers-call.md)) or a thief's revocations ([bug 311](bug-311-overtaken-revocations-end-a-carriers-call.md)) ended the call early, each time with a report that said so. It also found the older [bug 314](bug-314-a-cut-off-carriers-teammate.md).
 With `d65c0dc` on either side, 31 of 300 crossed in a call, with no fault. A second call brought no more, and the report does not say that any are left.
+
+## More names in a call
+
+**Tried, and not kept** ([patch](bug-20-a-million-names.patch)). With 2^20 names in a call the marked test passes, and so do 47 tests of refused peers. But each call of a revoked thief could then take 8 MB and a million lookups, and a carrier of more would still guess.
+Not counting names that the refuser holds as revoked is no better, since a thief chooses their number before its fall. That was not built.

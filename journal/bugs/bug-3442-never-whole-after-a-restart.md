@@ -11,3 +11,6 @@ A station knew a tablet only by its second sponsor, and a depot only by its firs
 **Test.** `after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_sponsor`.
 
 **Left.** In pieces it would take four turns for each in place of one, which `after_a_restart_the_latest_goes_first_…` forbids: 24 revocations need 72 pieces, and it allows 47. `and_so_it_does_in_pieces` is marked.
+
+**Tried, and not kept** ([patch](bug-3442-always-whole.patch)). With that first sending always whole, the marked test passes. But a restart with 24 revocations then sends 87 pieces, and the test of its airtime fails.
+Sharing the 47 out otherwise would cover 15 revocations in place of 9, and only move the bound. A fix is possible, for more airtime after each restart or a file that records what has gone whole.

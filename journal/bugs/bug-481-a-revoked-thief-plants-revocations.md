@@ -51,3 +51,8 @@ The room is each device's own. A thief can leave other revocations on each devic
 ## With the home
 
 The shelf is gone. Those beyond 64 are quiet: in force, kept twice, and not offered. A tight disk keeps their names. A neighbour can still say yes, which is limit D. See [the home](../home.md).
+
+## Offering the quiet ones
+
+**Tried, and not kept** ([patch](bug-481-offer-quiet-ones.patch)). It brings back the flood: 600 of a revoked thief's revocations count where 59 did, and three tests of the bound fail.
+The holder cannot offer only the honest ones. In one history a carrier hands over what the admin signed before her theft, and in another her thief has signed the same bytes about a puppet. Only the signer vouches for the date.
