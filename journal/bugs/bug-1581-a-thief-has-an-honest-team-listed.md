@@ -42,3 +42,5 @@ The third option was built. The signer remembers the suspects that a regular bul
 | --- | --- |
 | `test_a_thief_elsewhere_calls_the_region_full` | Its mark is off. The daemon signs in the background, so its last line now waits, as the one for the first bulletin does. Without that it passed once in ten runs, and with it ten times |
 | the simulator's judge of bulletins | It allows one early bulletin after a regular one, if it is later and no longer lists a trusted key that the last did |
+
+The restart has the marked test `a_listed_suspect_is_cleared_also_after_a_restart`. Only memory says whom the last bulletin listed as a suspect, and whether it came early. The other rest has no test.

@@ -21,3 +21,5 @@ The count goes by the signer's chain, so a thief elsewhere cannot use it up. A g
 A new device's early round does not count, since it may be spent before the signers have crossed. Its one briefing can thus still bring twice the bound.
 
 `a_second_round_does_not_renew_that_bound` has lost its mark. Without the fix the device takes 768.
+
+The early round has the marked test `nor_does_the_end_of_a_new_devices_early_round`, in which it takes 768 too.

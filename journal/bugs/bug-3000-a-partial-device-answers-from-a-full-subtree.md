@@ -31,3 +31,5 @@ A witness of release 0.2.0 names a full subtree only once that has declined a fa
 A device that keeps one team still answers on the word of another such device, although a whole one has called their region full. That witness has room, and has declined nothing, so this is limit B. The other history is a thief of any team who poses as whole and says the same of a region with room: neither phone holds that region's facts, so both see the same. A refusal would let it stop any team's phones.
 
 **An independent check of those histories,** by reading: they hold for a witness outside the region's chain. They do not cover a root or that coordinator, whose thief could stop the team anyway.
+
+That case is open, with the marked test `so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full`. A fix would let a root's word overrule a later witness's, and needs a rule for when that ends. It was not built.

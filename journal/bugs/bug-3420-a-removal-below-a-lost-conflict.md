@@ -18,3 +18,5 @@ The repair names every lost roster, and its special case is deleted. In the list
 
 **Cost:** a longer list after damage or a full disk, within the same cap. Beyond 4,096 lost rosters the lowest versions are not awaited, as none is after a wipe.
 A full disk adds lower versions only until 16 rosters are listed, since a first version of the fix let a thief's eat into the reserve. With more declined than that, the gap stays there.
+
+Its marked test is `a_removal_is_awaited_below_eight_declined_conflicts`. With seven the device refuses.

@@ -102,3 +102,5 @@ A third case is not forced either: [a removal below a lost conflict](bug-3420-a-
 
 **Open:** a kill between the commit and its flush, and the loss of that very record before the next start. The marked test is `and_one_that_came_just_before_a_kill`. On a disk that is down to its reserve, the flush waits for room.
 To close that gap, each such commit would have to wait for its flush, which was not built.
+
+The flush also waits while less than 1 MiB is free above the reserve (`MOST_TABLE_BYTES`), although rosters are still accepted then. So there a clean stop leaves the same gap as a kill: `also_if_the_disk_is_nearly_down_to_its_reserve` is marked. Without that margin, a thief's rosters could put a table into the reserve.

@@ -45,3 +45,5 @@ An independent check signed 65 in a row. Past the minute the dates began again, 
 A large import alone no longer does it: after 300 revocations the code has the latest. It lacked it if another signer's revocation reached the root ten before the end, since the root looked for its own last one only at the very end of its log.
 
 **Fixed.** It looks among the latest 256, and the marked test in `test_interrupted_run.py` passes unchanged. Signing costs up to 256 more reads. An unbounded search would let a flood hold up the signing of a revocation. So the dates can still begin again if more than that arrive between two of a run; the code names its keys, and `--key` chooses.
+
+That rest has the marked test `a_revocation_is_dated_after_the_last_however_many_others_came_between`. Keeping the last date in memory would not help a script that runs without a daemon, and was not built.

@@ -89,6 +89,12 @@ impl Scene {
         lost
     }
 
+    fn reads_to_list(&self) -> u64 {
+        let before = work::so_far().reads;
+        self.fixture.ledger.unenrolled_orphans().unwrap();
+        work::so_far().reads - before
+    }
+
     /// An admin with many keys.
     fn add_hub(&self) -> Member {
         let hub = self.enroll(&ROOT, Role::Admin);
@@ -205,18 +211,25 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
 #[test]
 fn a_fall_calls_for_no_search_of_the_marks_elsewhere() {
     let scene = Scene::new();
-    let reads = || {
-        let before = work::so_far().reads;
-        scene.fixture.ledger.unenrolled_orphans().unwrap();
-        work::so_far().reads - before
-    };
-    let (of_all, puppet) = (reads(), scene.enroll(&ROOT, Role::Admin));
+    let (of_all, puppet) = (scene.reads_to_list(), scene.enroll(&ROOT, Role::Admin));
     for sponsor in (0..20).map(|_| scene.enroll(&ROOT, Role::Admin)) {
         scene.add(scene.enroll_seed(&sponsor, puppet.seed, Role::Admin).chain);
     }
     scene.add([scene.revoke(&ROOT, &puppet)]);
-    let of_the_fall = reads();
+    let of_the_fall = scene.reads_to_list();
     assert!(of_the_fall < of_all / 100, "{of_the_fall} reads, and {of_all} for all");
+}
+
+#[test]
+#[should_panic(expected = "it searched them all")] // Known issue: bug 590.
+fn nor_does_a_large_fall() {
+    let scenes = [Scene { fixture: Fixture::new(), keys_made: Cell::new(0) }, Scene::new()];
+    let [alone, beside_marks] = scenes.map(|scene| {
+        scene.reads_to_list();
+        scene.add_large_fall();
+        scene.reads_to_list()
+    });
+    assert!(beside_marks < alone + 1000, "it searched them all: {beside_marks} reads, and {alone} alone");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use meetsync::WhenStale::{self, SignAnyway};
 use meetsync::fact::{Consent, Enrollment, Guardians, Role};
 use meetsync::{CallerError, Error, Standing, Terms};
+use meetsync_testkit::network::give;
 use meetsync_testkit::{Network, key, roots, scope};
 
 use super::rosters::SlowKey;
@@ -163,4 +164,20 @@ fn only_a_guardians_answer_to_a_true_plan_is_genuine() {
     let guardians = Guardians::new(["sam", "eve"].map(key), 2);
     assert!(!is_genuine(&meetsync::RevocationPlan { guardians, ..plan.clone() }, eves));
     assert!(!is_genuine(&meetsync::RevocationPlan { cosignatures_needed: 0, ..plan }, real));
+}
+
+#[test]
+#[should_panic(expected = "the dates began again")] // Known issue: bug 763.
+fn a_revocation_is_dated_after_the_last_however_many_others_came_between() {
+    let net = Network::new();
+    let (device, admin) = (net.device(&net.root, &[]), &net.teams[1][0]);
+    let revoke = |at: usize| {
+        let key = net.teams[0][at].key();
+        device.revoke(&device.plan_revocation(key).unwrap(), Vec::new()).unwrap();
+        device.trust().unwrap().view().revocation(&key).unwrap().unwrap().date()
+    };
+    let first = revoke(1);
+    let others = (0..300).map(|_| net.enroll(admin, Role::Device));
+    give(&device, &Vec::from_iter(others.flat_map(|it| [it.enrollment(), net.revoke(admin, &it)])));
+    assert!(revoke(2) > first, "the dates began again");
 }

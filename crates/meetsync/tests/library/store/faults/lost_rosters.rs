@@ -1,7 +1,7 @@
 //! No older roster answers in the place of one that the disk has lost or declined.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Caps, Device, Error, Settings, Staleness, WhenStale};
+use meetsync::{Caps, Error, Settings, Staleness, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
@@ -158,12 +158,12 @@ fn and_one_that_no_table_lists_after_a_restart() {
 }
 
 /// A peer brings a removal, and the device ends before any maintenance. Its record is then lost.
-fn version_after(end: fn(&Device)) -> Option<u64> {
+fn version_after(end: fn(&Tablet)) -> Option<u64> {
     let net = Network::new();
     let rosters = versions(&net);
     let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], Settings::default());
     tablet.take_from_peer(&rosters[1..]);
-    end(&tablet.device);
+    end(&tablet);
     spoil(&tablet, &rosters[1]);
     let tablet = tablet.mended();
     meet_a_witness_with(&tablet, &[]);
@@ -172,7 +172,17 @@ fn version_after(end: fn(&Device)) -> Option<u64> {
 
 #[test]
 fn and_one_that_came_just_before_a_clean_stop() {
-    assert_eq!(version_after(Device::prepare_to_stop), None);
+    assert_eq!(version_after(|tablet| tablet.device.prepare_to_stop()), None);
+}
+
+#[test]
+#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
+fn also_if_the_disk_is_nearly_down_to_its_reserve() {
+    let stop = |tablet: &Tablet| {
+        tablet.store.leave_free(tablet.settings.disk_reserve_bytes + 500_000);
+        tablet.device.prepare_to_stop();
+    };
+    assert_eq!(version_after(stop), None, "an older roster answers");
 }
 
 #[test]
@@ -226,14 +236,18 @@ fn and_one_at_the_end_of_a_cut_log_whenever_the_repair_loses_power() {
 fn after_declining<'a>(net: &'a Network, rosters: &[Fact]) -> Tablet<'a> {
     let settings = Settings { caps: Caps { unstored_rosters: 4, ..Caps::default() }, ..settings() };
     let tablet = Tablet::new(net, &net.teams[20][4], &[], settings);
+    decline(&tablet, rosters);
+    tablet
+}
+
+fn decline(tablet: &Tablet, rosters: &[Fact]) {
     tablet.store.fill_up();
     let groups = Vec::from_iter(rosters.chunks(1).map(<[Fact]>::to_vec));
     tablet.device.ledger().deliver(&groups, || {}).unwrap();
     tablet.store.make_room();
-    net.clock.advance(std::time::Duration::from_secs(1));
-    meet_a_witness_with(&tablet, &[]);
+    tablet.net.clock.advance(std::time::Duration::from_secs(1));
+    meet_a_witness_with(tablet, &[]);
     assert_eq!(count_held(&tablet.device, rosters), 0);
-    tablet
 }
 
 #[test]
@@ -286,4 +300,27 @@ fn a_thiefs_push_out_no_other_teams_and_stop_none() {
     let flood = (0..50).map(|number| thief.roster(&format!("{}/{number}", thief.scope), u64::MAX, &[]));
     let tablet = after_declining(&net, &Vec::from_iter(flood.chain(versions(&net))));
     assert_eq!([1, 3].map(|team| version(&tablet, team)), [None, Some(0)]);
+}
+
+/// The disk declines a removal and so many conflicts above it. Only those come again.
+fn version_below_declined_conflicts(count: u64) -> Option<u64> {
+    let net = Network::new();
+    let (team, [first, removal]) = (&net.teams[1], versions(&net));
+    let rivals = |version| [4, 5].map(|listed| net.roster(&team[0], version, &team[..listed]));
+    let conflicts = Vec::from_iter((3..3 + count).flat_map(rivals));
+    let tablet = tablet(&net, &[first]);
+    decline(&tablet, &[&conflicts[..], &[removal]].concat());
+    meet_a_witness_with(&tablet, &conflicts);
+    version(&tablet, 1)
+}
+
+#[test]
+fn control_a_removal_is_awaited_below_seven_declined_conflicts() {
+    assert_eq!(version_below_declined_conflicts(7), None);
+}
+
+#[test]
+#[should_panic(expected = "an older roster answers")] // Known issue: bug 3420.
+fn a_removal_is_awaited_below_eight_declined_conflicts() {
+    assert_eq!(version_below_declined_conflicts(8), None, "an older roster answers");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Scope};
 use meetsync::platform::Clock;
-use meetsync::{Device, Outcome, Platform, Settings, Staleness};
+use meetsync::{Device, Outcome, Platform, Settings, Staleness, provision_fresh_key};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, settings};
@@ -242,4 +242,62 @@ fn a_handover_is_stale_while_the_device_or_its_witness_awaits_a_roster_of_the_le
     give(&depot, &removal);
     gate.meet(&depot);
     assert_eq!(stale(leaver), [None, None]);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Snapshot,
+    Bundle,
+    Meeting,
+}
+
+/// Two new gates catch up from a root whose disk has declined a removal. Whether one allows that member at once, after
+/// meeting the root, and after meeting the other.
+fn allows_after_catching_up(source: Source) -> [Option<bool>; 3] {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let held = [net.enrollments(), vec![net.roster(&team[0], 1, team)]].concat();
+    let root = Node::of(&net, &net.root, &held);
+    root.fill_disk();
+    root.hear(&[net.roster(&team[0], 2, &team[..5])]);
+    root.disk.make_room();
+    let [gate, other] = [17, 18].map(|at| {
+        let (platform, member) = (net.platform(), &net.teams[at][4]);
+        if source == Source::Snapshot {
+            let snapshot = Arc::<FaultyDisk>::default();
+            root.snapshot(&*snapshot).unwrap();
+            provision_fresh_key(&platform, snapshot, member.key(), &settings(), &mut |_, _| {}).unwrap();
+        }
+        let start = if source == Source::Snapshot { Device::open } else { Device::join };
+        let gate = start(platform, member.identity(), settings()).unwrap();
+        if source == Source::Bundle {
+            let [exported, imported] = [&*root, &gate].map(|device| device.start_bundle().unwrap());
+            give(&gate, &held);
+            let attestation = root.vouch_for_bundle(&exported, &[0; 32]).unwrap().unwrap();
+            gate.catch_up_from_bundle(&imported, &[0; 32], &attestation).unwrap();
+        } else if source == Source::Meeting {
+            meet(&gate, &root);
+        }
+        assert!(gate.status().unwrap().caught_up);
+        gate
+    });
+    [None, Some(&*root), Some(&other)].map(|peer| {
+        _ = peer.map(|peer| meet(&gate, peer));
+        unless_refused(gate.is_allowed(&team[5].key(), &team[0].scope))
+    })
+}
+
+#[test]
+fn nor_does_its_snapshot_or_bundle_give_a_yes() {
+    for source in [Source::Snapshot, Source::Bundle] {
+        let answers = allows_after_catching_up(source);
+        assert_eq!(answers[..2], [None; 2]);
+        assert_eq!(answers, allows_after_catching_up(Source::Meeting));
+    }
+}
+
+#[test]
+#[should_panic(expected = "limit B")] // Known issue: bug 4100.
+fn nor_does_the_word_of_a_device_that_has_caught_up_from_it() {
+    assert_eq!(allows_after_catching_up(Source::Meeting)[2], None, "limit B");
 }

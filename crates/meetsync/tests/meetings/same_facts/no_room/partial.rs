@@ -102,3 +102,18 @@ fn it_refuses_although_a_later_witness_has_room() {
     meet(&gate, &net.device(&net.teams[1][4], &[]));
     assert!(matches!(gate.roster(&team[0].scope), Err(Error::Stale(Staleness::NoRoom { .. }))));
 }
+
+#[test]
+#[should_panic(expected = "it answers")] // Known issue: bug 3000.
+fn so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full() {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let facts = [3, 6, 9].map(|team| junk(&net, &net.teams[team][0], REGION_BYTES / 3)).concat();
+    let depot = Node::of(&net, &net.root, &[]);
+    let [first, second] = [3, 4].map(|at| gate(&net, &team[at], "r0/t0", &depot));
+    give(&depot, &facts);
+    meet(&first, &depot);
+    assert!(first.roster(&team[0].scope).is_err());
+    meet(&first, &second);
+    assert!(first.roster(&team[0].scope).is_err(), "it answers");
+}

@@ -41,3 +41,38 @@ fn a_thiefs_full_subtree_takes_the_bulletin_from_no_other_team() {
         assert_eq!(bulletin.lists(&puppet.key()), team == 3, "nobody else has spoken for the puppet");
     }
 }
+
+/// A bulletin lists a tablet that only its own word speaks for. Whether another follows the root's word.
+fn signs_again(restarts: bool) -> bool {
+    let net = Network::new();
+    let admin = &net.teams[3][0];
+    let tablet = net.enroll(admin, Role::Device);
+    let mut home = Home::of(&net, &net.coordinators[0]);
+    home.settings.allowances.team_bytes = 20_000;
+    let mut coordinator = booted(&home, &tablet);
+    net.meet(&coordinator, &net.device(&tablet, &tablet.chain), 30.0);
+    let flood = Vec::from_iter((1..400).map(|version| net.roster(admin, version, &net.teams[3])));
+    for team in [0, 6, 0] {
+        net.meet(&coordinator, &net.device(&net.teams[team][1], &flood), 30.0);
+    }
+    assert!(bulletin_of(&coordinator).unwrap().lists(&tablet.key()));
+    if restarts {
+        drop(coordinator);
+        coordinator = home.start();
+    }
+    give(&coordinator, &flood);
+    let root = net.device(&net.root, &[&tablet.chain[..], &flood].concat());
+    net.meet(&coordinator, &root, 30.0).assert_both(Outcome::Complete);
+    bulletin_of(&coordinator).is_some_and(|bulletin| !bulletin.lists(&tablet.key()))
+}
+
+#[test]
+fn control_a_listed_suspect_is_cleared_once_it_has_its_second_word() {
+    assert!(signs_again(false));
+}
+
+#[test]
+#[should_panic(expected = "it stays listed")] // Known issue: bug 1581.
+fn a_listed_suspect_is_cleared_also_after_a_restart() {
+    assert!(signs_again(true), "it stays listed");
+}

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{both_ways, meet, meet_through};
-use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{Member, Network};
 
 use super::{complete, device, says_yes};
@@ -131,6 +131,24 @@ fn a_second_round_does_not_renew_that_bound() {
     assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
     assert_eq!(count_held(&peer, &honest), 1);
     assert!(count_held(&peer, &region.revocations) <= 512, "it took more than the bound");
+}
+
+#[test]
+#[should_panic(expected = "it took more than the bound")] // Known issue: bug 1740.
+fn nor_does_the_end_of_a_new_devices_early_round() {
+    let region = Region::new(2000);
+    let (net, team) = (&region.net, &region.net.teams[22]);
+    let backlog = crate::bulk::ballast(net, &net.root, crate::bulk::MB);
+    let (early, late) = region.revocations.split_at(600);
+    let sponsor = device(net, &team[0], &[&region.common[2000..], early, &backlog].concat());
+    let new = Device::join(net.platform(), team[4].identity(), settings()).unwrap();
+    meet_through(&new, &sponsor, |to, bytes| {
+        to.receive(bytes);
+        if count_held(&new, early) > 0 {
+            give(&sponsor, late);
+        }
+    });
+    assert!(count_held(&new, &region.revocations) <= 512, "it took more than the bound");
 }
 
 /// The carrier gets it while those cross, so it is named only in the second round.
