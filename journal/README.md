@@ -494,7 +494,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [365](bugs/bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bugs/bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the rules that were weighed are not sound, or stop all answers |
+| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
 | [372](bugs/bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bugs/bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bugs/bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -520,7 +520,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [493](bugs/bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | fixed by the home, up to its room |
+| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | partly fixed |
 | [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
@@ -567,7 +567,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bugs/bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
 | [583](bugs/bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**, and measured |
+| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | partly fixed |
 | [591](bugs/bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bugs/bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
 | [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed, but for removals by 0.1.0 |
@@ -636,7 +636,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
+| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | partly fixed |
 | [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed by the home |
 | [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | partly fixed |
@@ -746,7 +746,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
-| [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | fixed |
+| [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | partly fixed |
 | [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
 | [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
 | [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
@@ -755,11 +755,11 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
 | [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | fixed |
+| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | partly fixed |
 | [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | fixed |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
 | [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
-| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
+| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | fixed |
 | [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
 | [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | partly fixed |
 | [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
@@ -787,7 +787,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2027](bugs/bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | partly fixed |
 | [2028](bugs/bug-2028-python-takes-a-string-for-a-list.md) | Python takes `keep="north"` as five scopes | fixed |
 | [2029](bugs/bug-2029-labels-break-the-schemas.md) | With `Prefer: labels`, some responses break their schemas | fixed |
-| [2030](bugs/bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | open |
+| [2030](bugs/bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | partly fixed |
 | [2031](bugs/bug-2031-android-stops-advertising.md) | An Android phone stops advertising after its first caller | fixed |
 | [2041](bugs/bug-2041-a-partial-admin-misses-a-new-key.md) | A partial admin who revoked a stolen tablet was told that it had no new key | fixed |
 | [2042](bugs/bug-2042-a-whole-bundle-hides-the-news.md) | A phone that had imported a whole bundle carried no new revocation | fixed |
@@ -915,7 +915,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2781](bugs/bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
 | [2782](bugs/bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
 | [2783](bugs/bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
-| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | fixed |
+| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | partly fixed |
 | [3050](bugs/bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
 | [3051](bugs/bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
 | [3052](bugs/bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
@@ -954,14 +954,14 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3380](bugs/bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
 | [3381](bugs/bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bugs/bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
-| [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | open |
+| [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | partly fixed |
 | [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | partly fixed |
 | [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
 | [3400](bugs/bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
 | [3401](bugs/bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
 | [3402](bugs/bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | fixed |
 | [3403](bugs/bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
-| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | fixed |
+| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | partly fixed |
 | [3421](bugs/bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
 | [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
 | [3423](bugs/bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
@@ -973,14 +973,14 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4000](bugs/bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open |
 | [4001](bugs/bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open |
 | [4050](bugs/bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
-| [4051](bugs/bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | open |
+| [4051](bugs/bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | fixed |
 | [4100](bugs/bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | partly fixed |
 | [4101](bugs/bug-4101-a-long-search-ends-a-briefing.md) | Many rosters ended a new device's briefing | fixed |
-| [4102](bugs/bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | open |
+| [4102](bugs/bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | partly fixed |
 | [4150](bugs/bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | partly fixed |
 | [4200](bugs/bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | partly fixed |
 | [4201](bugs/bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | open |
-| [4202](bugs/bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | open |
+| [4202](bugs/bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | partly fixed |
 | [4250](bugs/bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |
 | [4251](bugs/bug-4251-a-removal-hits-the-old-key.md) | `roster remove` by nickname took off only a rescued device's old key | fixed |
 | [4252](bugs/bug-4252-a-fallen-key-becomes-a-guardian.md) | A revoked or cut-off key was taken as a guardian | fixed |
@@ -1003,14 +1003,14 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4269](bugs/bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
 | [4300](bugs/bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | partly fixed |
 | [4301](bugs/bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
-| [4302](bugs/bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | partly fixed |
+| [4302](bugs/bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | fixed |
 | [4303](bugs/bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bugs/bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
 | [4305](bugs/bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
-| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | open |
+| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | fixed |
 | [4351](bugs/bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
-| [4352](bugs/bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | open |
-| [4353](bugs/bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | open |
+| [4352](bugs/bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | fixed |
+| [4353](bugs/bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | fixed |
 | [4370](bugs/bug-4370-a-dead-enrollment-keeps-a-revocation-quiet.md) | A cut-off enrollment keeps a revocation from being passed on | fixed |
 | [4371](bugs/bug-4371-a-session-calls-a-revoked-peer-admitted.md) | A session calls a revoked peer admitted | fixed |
 | [4372](bugs/bug-4372-a-long-survey-is-given-up.md) | A device that holds few facts gives up on its peer's long survey | open |
@@ -1022,18 +1022,42 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4421](bugs/bug-4421-a-whole-device-denies-a-members-subkey.md) | A whole device denies a listed member's subkey | open |
 | [4440](bugs/bug-4440-names-that-no-label-asks-for.md) | Nothing asked for the names behind a label | fixed |
 | [4441](bugs/bug-4441-a-record-added-again-hides-a-loss.md) | A stored record that was added again made up for a lost one | fixed |
-| [4442](bugs/bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved does not start | open |
+| [4442](bugs/bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved does not start | fixed |
 | [4460](bugs/bug-4460-a-lost-config-and-a-missing-card.md) | A device with a lost config began an empty second copy where its card had been | fixed |
-| [4461](bugs/bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | open |
-| [4480](bugs/bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | open |
-| [4481](bugs/bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | open |
+| [4461](bugs/bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | fixed |
+| [4480](bugs/bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | partly fixed |
+| [4481](bugs/bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | fixed |
 | [4500](bugs/bug-4500-backup-of-half-a-store.md) | The simulator takes a backup of half a store for acknowledged | fixed |
-| [4501](bugs/bug-4501-only-the-name-of-a-notice.md) | A full disk keeps only the name of a notice, although the home has room | open |
-| [4502](bugs/bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needs its operator after harm to one disk | open |
-| [4503](bugs/bug-4503-meeting-stopped-by-a-cap.md) | A meeting that a cap stops leaves an unrelated enrollment behind | open |
-| [4504](bugs/bug-4504-answer-ends-as-unconfirmed.md) | A meeting with a further witness ends an answer | open |
+| [4501](bugs/bug-4501-only-the-name-of-a-notice.md) | A full disk keeps only the name of a notice, although the home has room | fixed |
+| [4502](bugs/bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needs its operator after harm to one disk | fixed |
+| [4503](bugs/bug-4503-meeting-stopped-by-a-cap.md) | A meeting that a cap stops leaves an unrelated enrollment behind | fixed |
+| [4504](bugs/bug-4504-answer-ends-as-unconfirmed.md) | A meeting with a further witness ends an answer | fixed |
 | [4520](bugs/bug-4520-the-status-hides-two-refusals.md) | The status hid two kinds of refusal | fixed |
-| [4521](bugs/bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | open |
-| [4522](bugs/bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | open |
-| [4523](bugs/bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | open |
-| [4524](bugs/bug-4524-one-violation-after-a-machine-rejoined.md) | The lab saw one violation on a machine that had rejoined | open |
+| [4521](bugs/bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | fixed |
+| [4522](bugs/bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | fixed |
+| [4523](bugs/bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | fixed |
+| [4524](bugs/bug-4524-one-violation-after-a-machine-rejoined.md) | The lab saw one violation on a machine that had rejoined | fixed |
+| [5000](bugs/bug-5000-partial-peers-end-a-rumor.md) | Partial peers of another scope ended a rumor | fixed |
+| [5001](bugs/bug-5001-anothers-fact-hides-an-own-decision.md) | Another's revocation hid a device's own from its schedule | fixed |
+| [5002](bugs/bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | partly fixed |
+| [5003](bugs/bug-5003-a-wider-keep-on-a-full-disk.md) | A device with a wider `keep` did not start on a full disk | fixed |
+| [5050](bugs/bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | fixed |
+| [5051](bugs/bug-5051-the-consoles-code-drops-earlier-keys.md) | The console's code for one tablet dropped its oldest keys | fixed |
+| [5052](bugs/bug-5052-the-console-calls-a-consent-a-revocation.md) | The console called a handover's consent a revocation | fixed |
+| [5053](bugs/bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | partly fixed |
+| [5054](bugs/bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | fixed |
+| [5055](bugs/bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | fixed |
+| [5100](bugs/bug-5100-a-key-guards-its-own-successor.md) | The key that a request gave up was taken as its guardian | fixed |
+| [5101](bugs/bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
+| [5102](bugs/bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
+| [5103](bugs/bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
+| [5104](bugs/bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | fixed |
+| [5105](bugs/bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
+| [5290](bugs/bug-5290-a-bound-that-left-no-gap.md) | A list of replaced keys was called complete after it had stopped at a bound | fixed |
+| [5291](bugs/bug-5291-a-true-warning-failed-a-test.md) | Seed 7 of `test_every_reading.py` failed on a true reply | fixed |
+| [5370](bugs/bug-5370-an-older-peer-may-ask-sixteen-questions.md) | A peer without feature bit 7 could have 16 questions open | fixed |
+| [5400](bugs/bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
+| [5401](bugs/bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
+| [5402](bugs/bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
+| [5460](bugs/bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
+| [5461](bugs/bug-5461-the-judge-of-a-fallen-guardian.md) | The checker would have failed a true refusal of a guardian on a full disk | fixed |
