@@ -1,6 +1,6 @@
 //! Tells an old copy of the store from one that was only moved, by the second folder's [acknowledgement](super::head).
 //!
-//! One that shows a loss stays until a commit replaces it, or the loss is mended. So it shows the same if the copy is put
+//! One that shows a loss stays until a commit begins, or the loss is mended. So it shows the same if the copy is put
 //! back once more, which erases the manifest's note.
 
 use super::appender::Appender;
@@ -14,11 +14,12 @@ const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had a
 
 impl Store {
     /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
-    pub(super) fn notice_old_log(&self, manifest: &mut Manifest, appender: &Appender) -> Result<()> {
+    pub(super) fn notice_old_log(&self, manifest: &mut Manifest, appender: &mut Appender) -> Result<()> {
         let own = appender.head();
         let other = Head::known_to(self.options.second_disk.as_deref()).filter(|known| *known != own);
         if other.is_some_and(|other| other.store == own.store && other.end > own.end) {
             tracing::warn!("{OLD_COPY}, so it must catch up again");
+            appender.is_second_folder_ahead = true;
             if !manifest.losses.is_unmended {
                 self.with_reserve(|| manifest.update(&*self.disk, Manifest::note_loss))
                     .map_err(|_| damaged(OLD_COPY))?;

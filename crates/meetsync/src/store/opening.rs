@@ -153,8 +153,8 @@ impl Store {
         health: &Arc<Health>,
         packing: Option<&Progress>,
     ) -> Result<(View, Appender)> {
-        let loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
-        self.notice_old_log(manifest, &loaded.1)?;
+        let mut loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
+        self.notice_old_log(manifest, &mut loaded.1)?;
         if packing.is_none()
             && let Err(error) =
                 Progress::remove(&*self.disk).and_then(|()| manifest.remove_discarded(&*self.disk))

@@ -102,7 +102,9 @@ impl Store {
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let known = Head::end_known_to(self.options.second_disk.as_deref(), manifest.id);
-        let acknowledged = written.max(manifest.indexed).max(known);
+        // The second folder may speak of a log that an old copy has replaced, so it does not show what is synced.
+        let synced = written.max(manifest.indexed);
+        let acknowledged = synced.max(known);
         let mut segments = self.segments(manifest.network, acknowledged)?;
         // Read it again, since segments may have moved.
         let earlier = read_progress(&manifest);
@@ -114,7 +116,7 @@ impl Store {
             // A compaction that failed may have left a file behind, which nothing ever synced.
             let is_stray = segment.segment < manifest.segment
                 && !manifest.closed.iter().any(|extent| extent.segment == segment.segment);
-            let durable = if is_stray { segment.start } else { acknowledged };
+            let durable = if is_stray { segment.start } else { synced };
             if segment.end > durable {
                 self.make_durable(segment, durable)?;
             }

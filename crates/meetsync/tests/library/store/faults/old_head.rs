@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::platform::MemoryDisk;
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, Platform, Settings};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give};
@@ -196,4 +196,22 @@ fn a_power_cut_that_loses_any_one_sector_of_a_write_of_many_commits_is_no_damage
         let status = tablet.device.status().unwrap();
         assert!(status.caught_up && status.mended.is_none(), "sector {sector}: {:?}", status.mended);
     }
+}
+
+/// The second folder still speaks of the longer log that the old store has replaced.
+#[test]
+fn a_repair_of_an_old_store_syncs_what_it_keeps_of_a_killed_commit() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let backup = tablet.store.image();
+    let rosters = Vec::from_iter((1..=40).map(|version| net.roster(&net.teams[1][0], version, &[])));
+    give(&tablet.device, &rosters);
+    let (start, log) = (backup[LOG].len(), tablet.log());
+    tablet.store.restore(backup);
+    let torn = &log[start..find(&log, &rosters[20].signature().0)];
+    tablet.store.open(LOG).unwrap().write_at(torn, start as u64).unwrap();
+    let tablet = tablet.mended();
+    assert_eq!(count_held(&tablet.device, &rosters), 20);
+    tablet.store.restore(crate::support::tamper::contents(&*tablet.store.durable()));
+    assert_eq!(count_held(&tablet.mended().device, &rosters), 20, "the power cut took some");
 }
