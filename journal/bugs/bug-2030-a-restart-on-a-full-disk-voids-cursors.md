@@ -28,3 +28,5 @@ Every record is longer than 64 bytes. So up to that number, only one record's st
 **What is left.** A cursor beyond the 64th revocation that the log has not taken still ends with a restart. A larger count would fit several starts, and each would weaken the check. The marked test is `nor_do_those_after_many_revocations`.
 
 The simulator's observer kept a raw position beside its cursor, and trusted it while the cursor held. After this fix it could read from the middle of a record, and so mark a sound store as damaged (seeds 7001341 with `--wide-damage` and 7001603 with `--resuming`). It now reads everything again if that position has moved.
+
+An independent check took 12 cursors from a real daemon on a full disk, and killed it three times. Each still gave the right number of facts. Before the fix they were unknown. The observer's change is as strict: a full reading makes the same checks, and looks for losses too.

@@ -27,3 +27,5 @@ Both are fixed, and their tests are unmarked. An empty `config.toml` counts as a
 The seal stays if the former folder takes no write; the start then warns. Let the whole disk then be put back to an image from before the move, and the card work again. Every byte that the device can find is as if it had never moved. Only a refusal to leave such a card would prevent that, and its cure, to give the card up, leaves the same bytes.
 
 A setting that is really removed moves the copy into the device's folder, and a restore of all that can then lose what came later, as on any device without the setting.
+
+The marked test of the folder that takes no write is `test_nor_does_one_that_took_no_write`. It writes the seal back, which leaves the same bytes.

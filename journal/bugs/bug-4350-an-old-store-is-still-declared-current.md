@@ -22,3 +22,5 @@ The tests are in `test_declared_with_a_loss.py`. The two marked ones are unmarke
 
 **Cost.** At most one write of 24 bytes at a start, and two syncs in a move. Whoever provisions under release 0.2.0, and copies the folder before this release has run on it again, needs `--handed-in-again` too.
 If the second folder is lost or put back as well, the operator's word is all there is, as before.
+
+An independent check ran 15 moves and restores on real programs, some with release 0.2.0 between. It found bugs [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) and [5503](bug-5503-a-former-card-after-a-provisioning.md). This fix also bred [bug 5501](bug-5501-a-torn-commit-in-an-old-store.md).

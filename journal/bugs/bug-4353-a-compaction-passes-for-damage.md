@@ -21,3 +21,5 @@ Such a view now fails as `Rewritten`, and only a meeting passes that on.
 By reading, a merge that was chosen just before a compaction, and began just after it, took the new view for its old tables. It now looks whether those are still in use.
 
 Tests: the last three in `library/store/compaction.rs`, which were seen to fail. It costs nothing.
+
+An independent check had a real daemon sign beside four compactions of a small store. No call failed, and the audit was sound.

@@ -7,3 +7,5 @@ A start writes the wider `keep` into the manifest, and a full disk ended it. So 
 It now goes on with what it kept before, as its log and its status say, and widens at the next start with room. Until then it refuses about the new scopes, as about any that it does not keep.
 
 The test is `a_wider_keep_waits_for_a_start_with_room`.
+
+An independent check reran the first case on real programs. It fails before the fix, and passes with it.

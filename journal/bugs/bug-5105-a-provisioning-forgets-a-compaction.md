@@ -9,3 +9,5 @@ A root compacted a fallen admin's removal away, and was provisioned from its own
 The two tests, one for each source, are in `Removals` of `test_lacking_facts.py`. They were seen to fail.
 
 **Cost.** One more write of the manifest. A device that is provisioned from such a snapshot needs `--team` where its source does.
+
+An independent check reran the first case on real programs. It fails before the fix, and passes with it.

@@ -69,3 +69,5 @@ To refuse in the first is to refuse after each such power cut, and devices that 
 [The patch](bug-85-a-third-sync.patch) syncs the second folder's copy before a commit is acknowledged, unless the home has all its records. Its test, with a power cut, an old `head` and a cut log, fails without it and passes with it. An ordinary commit then waits for three syncs in a row, and not two.
 
 With it, seed 6 of `--wide-damage` failed as `Durable`: after an old disk, a repair and a last power cut, a device lacked a revocation that it had acknowledged. The seed passes without the patch. **That was not traced,** and may be an older bug that the patch only brings into this seed. So the case stays open, with a fix left to finish.
+
+An independent check then traced it to [bug 5500](bug-5500-a-repair-kept-unsynced-records.md), which is fixed. With that fix the seed passes under the patch. The patch is still not applied: it came too late for a wider run.

@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 CONFIG = 'find_peers = false\nnever_restored = "../card"\n'
@@ -19,6 +20,7 @@ class MistakenConfig(ProcessTest):
         self.thief.meet(root)
         self.depot.meet(root)
         shutil.copytree(self.depot.dir, self.home / "backup")
+        self.seal = (self.home / "card/seal").read_bytes()
         if text is None:
             config.unlink()
         else:
@@ -56,6 +58,9 @@ class MistakenConfig(ProcessTest):
 
     def assert_the_card_vouches_no_more(self, name):
         self.restore_after("find_peers = false\n", name)
+        self.assert_the_thief_gets_no_yes()
+
+    def assert_the_thief_gets_no_yes(self) -> None:
         self.depot.serve().meet(self.thief)
         self.assertNotEqual(self.depot.run("check", self.thief.key).returncode, YES, "the thief is trusted")
 
@@ -64,6 +69,12 @@ class MistakenConfig(ProcessTest):
 
     def test_nor_does_one_that_was_given_up_in_a_renaming(self):
         self.assert_the_card_vouches_no_more("renamed")
+
+    @known_issue(4300, "the thief is trusted")
+    def test_nor_does_one_that_took_no_write(self) -> None:
+        self.restore_after("find_peers = false\n")
+        (self.home / "card/seal").write_bytes(self.seal)
+        self.assert_the_thief_gets_no_yes()
 
 
 class CardElsewhere(ProcessTest):

@@ -4,6 +4,7 @@ import shutil
 import unittest
 import zlib
 
+from known_issues import known_issue
 from test_lost_removals import LostRemoval
 
 
@@ -73,6 +74,28 @@ class DeclaredWithALoss(LostRemoval):
         self.sign(self.alma.key)
         self.restore(backup)
         self.assert_it_becomes_no_witness()
+
+    @known_issue(5502, "caught_up")
+    def test_it_is_renamed_and_comes_back_after_another_store(self) -> None:
+        store = self.alma.dir / "store"
+        aside = store.rename(self.home / "aside")
+        self.alma.meet(self.root)
+        self.sign(self.alma.key)
+        shutil.rmtree(store)
+        aside.rename(store)
+        self.assert_it_becomes_no_witness()
+
+    @known_issue(5503, "has lost facts")
+    def test_a_moved_store_returns_to_a_card_from_before_a_provisioning(self) -> None:
+        config = self.alma.dir / "config.toml"
+        for card in "first", "second":
+            config.write_text(f'never_restored = "../{card}"\n')
+            self.sign(self.alma.key)
+        self.root.ok("snapshot", self.home / "snapshot")
+        self.alma.ok("provision", self.home / "snapshot")
+        self.restore(shutil.copytree(self.alma.dir / "store", self.home / "backup"))
+        config.write_text('never_restored = "../first"\n')
+        self.alma.ok("declare-current", "--yes")
 
     def test_control_it_is_moved_just_after_a_provisioning(self):
         self.root.ok("snapshot", self.home / "snapshot")

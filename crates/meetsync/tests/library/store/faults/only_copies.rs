@@ -706,3 +706,24 @@ fn a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read() {
     let (tablet, answer) = answer_after_catching_up(&net, |tablet, at| tablet.store.spoil(LOG, at));
     assert!(answer.is_ok() || tablet.device.compact(&mut |_, _| {}).is_ok(), "nothing cures it");
 }
+
+#[test]
+#[should_panic(expected = "one bit has cost it")] // Known issue: bug 5504.
+fn one_flipped_bit_costs_no_revocation_that_only_the_second_folder_has_taken() {
+    let net = Network::new();
+    let (tablet, stolen) = (Tablet::new(&net, &net.teams[20][4], &[], settings()), &net.teams[1][2]);
+    let revocation = [net.root.revoke(stolen)];
+    tablet.store.fail_writes_after(0, std::io::ErrorKind::Other);
+    tablet.device.add_facts(&revocation).unwrap_err();
+    assert_eq!(count_held(&tablet.device, &revocation), 1);
+    let home = tablet.copy.image().into_keys().find(|name| name.starts_with("home-")).unwrap();
+    tablet.copy.corrupt(&home, |bytes| {
+        let at = find(bytes, &revocation[0].signature().0);
+        bytes[at] ^= 1;
+    });
+    let images = [&tablet.store, &tablet.copy].map(FaultyDisk::image);
+    let [store, copy] = images.map(FaultyDisk::holding);
+    let tablet = Tablet { store, copy, ..tablet }.mended();
+    tablet.device.is_trusted(&stolen.key()).unwrap_err();
+    assert_eq!(count_held(&tablet.device, &revocation), 1, "one bit has cost it");
+}
