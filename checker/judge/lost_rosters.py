@@ -26,9 +26,11 @@ def lacks_roster(history: History, call: Call, held: Trust) -> bool:
 
 
 def witness_lacks_roster(history: History, call: Call, meeting: Call, witness: Run) -> bool:
-    """Whether damage had taken a live roster for the team of `call` from the witness of `meeting`, and the device lacks that too."""
+    """Whether damage had taken a live roster for the team of `call` from the witness of `meeting`, and the device has neither that nor a later one."""
     team, held, start = call.args.get("team"), call.run.least_trust(call.start), meeting.start - history.skew
-    signers = {history.views[id]["author"] for id in history.catalog.rosters.get(team, ()) if not held.holds(id)}
+    rosters = history.catalog.rosters.get(team, [])
+    lowest = surely_in_force(rosters, held, call.run.most_trust(call.end))
+    signers = {history.views[id]["author"] for id in rosters if not held.holds(id) and history.catalog.body(id)["version"] >= lowest}
     asked = Call(witness, call.op, call.args, start, meeting.end + history.skew)
     if may_have_signed_unseen(history, asked, runs_up_to_last(history, asked, lambda run: run.on_damage)):
         signers.add(history.keys[witness.device])

@@ -90,6 +90,6 @@ class LostRosters(unittest.TestCase):
 
     def test_it_is_no_witness_for_a_team_whose_roster_both_lack(self):
         others = {"fault": "kill"}, {"it holds": ["r2"]}, {"its peer holds": ["r2"]}, {"its peer's team": "other"}, {"the witness": "r"}
-        for lies in {}, *others:
+        for lies in {}, *others, {"its peer holds": ["r3"]}:
             found = judge([IsMet(lies).events], 0.001, [freshness]).violations
             self.assertEqual(freshness.AVAILABLE in found, bool(lies), lies)
