@@ -78,6 +78,8 @@ pub(super) struct Places {
     revoked: usize,
     /// How many of them lie below each key.
     below: Arc<BTreeMap<Name, usize>>,
+    /// Those of `subtrees` that are not cut off. A meeting asks for them at every step.
+    live: SubtreeSet,
 }
 
 impl Places {
@@ -94,7 +96,11 @@ impl Places {
             placed: 0,
             revoked: 0,
             below: Arc::default(),
+            live: SubtreeSet::default(),
         });
+        if is_same(&known) && known.read_up_to == view.end() {
+            return Ok(known);
+        }
         let (mut subtrees, cap) = (known.subtrees.clone(), view.caps().left_out);
         let (mut placed, mut revoked, mut below) = (known.placed, known.revoked, known.below.clone());
         let mut add = |record: Result<Record>| -> Result<()> {
@@ -135,7 +141,13 @@ impl Places {
         for root in view.roots().iter().filter(|root| doubts.is_on(&[**root])) {
             subtrees.insert(&Subtree::from_iter([*root]), cap);
         }
-        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, below, ..known })
+        let mut live = SubtreeSet::default();
+        for subtree in subtrees.iter() {
+            if view.first_revoked(subtree)?.is_none() {
+                live.insert(subtree, cap);
+            }
+        }
+        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, below, live, ..known })
     }
 }
 
@@ -177,11 +189,7 @@ impl Home {
         let known = self.places.lock().clone();
         match Places::updated(known, doubts, view) {
             Ok(places) if !self.is_alarm() => {
-                for subtree in places.subtrees.iter() {
-                    if view.first_revoked(subtree)?.is_none() {
-                        live.insert(subtree, view.caps().left_out);
-                    }
-                }
+                live = places.live.clone();
                 *self.places.lock() = Some(places);
             }
             _ => _ = live.insert(&Subtree::default(), 1),
