@@ -15,3 +15,5 @@ A first patch had failed five of the simulator's runs with "lacks no declined fa
 **Cost.** After a failed import the device refuses about those teams, and [is no witness for them](bug-4522-a-depot-waits-with-its-only-witness.md). That ends when the import is repeated, a peer brings the facts, or there has been room for one period. Meetings cost what [bug 4100](bug-4100-a-witness-lacks-a-roster.md) states.
 
 **Left.** A store that cannot be read cannot tell whether a roster is valid, so an import that fails for damage leaves no note. That is limit A.
+
+**An independent check** repeated the case on real daemons, also with a kill and behind 5,000 other declined facts. With two declined admins above the roster, it found [bug 5520](bug-5520-a-roster-below-two-declined-admins.md).

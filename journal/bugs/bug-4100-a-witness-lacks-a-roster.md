@@ -19,3 +19,5 @@ It names an awaited admin too, since it may never have been sent her rosters. Th
 The simulator's two judges now take that refusal as true, and [bug 78's](bug-78-a-cut-meeting.md#keys-below-the-carrier), but only after they have seen such a message for that team or key (`checks/warnings.rs`).
 
 **Left.** It names 64 rosters, shared down the tree. A second list by one signer at one version is told from the first [only if the disk has lost or declined it](bug-4402-a-witness-lacks-a-second-list.md). Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.
+
+**An independent check** on real daemons saw a gate refuse on such a depot's word until the removal came. A gate on 0.2.0 said yes, and its meetings completed.

@@ -9,3 +9,5 @@ A full disk refused a notice as `DiskFull`. The home kept only the key's name, s
 **Fix.** It works out the share in both cases. The product is unchanged.
 
 **Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.
+
+An independent reading found that the judge's change holds only under the conditions above.

@@ -9,3 +9,5 @@ The home has 105 bytes for revocations and 1 for names. The device ended in the 
 **Fix.** The judge notes that names may have been dropped, if a damaged store is given revocations and its home may lack room for their names. The product is unchanged.
 
 **Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.
+
+An independent reading found that the judge's change holds only under the conditions above.

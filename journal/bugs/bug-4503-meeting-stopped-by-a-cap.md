@@ -11,3 +11,5 @@ A meeting ended with "some facts could not be reconciled", and a root's enrollme
 **Tests.** `the_last_place_in_the_queue_takes_both_items_of_one_name`, and the seed in `a_meeting_brings_what_lies_outside_the_subtrees_that_it_leaves_out`.
 
 **Cost.** The queue can exceed its cap by the facts that collide with one other in 64 bits.
+
+**An independent check** read the change, and found no fault. It ran no collision.

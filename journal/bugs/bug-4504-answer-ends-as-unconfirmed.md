@@ -9,3 +9,5 @@ A device with small allowances answered about a key that is enrolled below two r
 **Fix.** The judge also counts it under limit E if the key has live chains outside the unconfirmed branch, and each lies in a full subtree. The product is unchanged.
 
 **Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.
+
+An independent reading found that the judge's change holds only under the conditions above.

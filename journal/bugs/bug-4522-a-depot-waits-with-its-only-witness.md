@@ -9,3 +9,5 @@ One depot's full disk declined a roster. After the faults had ended, the other d
 **Fix.** The judge puts that one question off, if the witness has had trouble with its disk, refuses about the team itself, and lacks a deciding roster or an admin of it that was handed in. All else is judged at once. Then a period passes, the devices meet again, and the answer is demanded. The product is unchanged.
 
 **Test.** `a_depot_answers_again_although_the_other_once_had_a_full_disk`.
+
+An independent reading found that the judge's change holds only under the conditions above.

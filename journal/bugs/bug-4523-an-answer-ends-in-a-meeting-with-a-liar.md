@@ -9,3 +9,5 @@ In its first meeting after a power cut, a device answered about a root's key. La
 **Fix.** That rule looks only at the meetings since the last loss of power. The product is unchanged.
 
 **Test.** `sound_fleets_that_the_judges_once_blamed` has the seed.
+
+An independent reading found that the judge's change holds only under the conditions above.

@@ -47,3 +47,5 @@ It does not cover a root, coordinator or admin that has only a name for a key be
 It costs no byte. An honest key says that only to a device that has fallen.
 
 **Still open** for any other refuser, by the two histories above. The device also answers again after a later meeting with a witness that has not heard, since it has no revocation to keep.
+
+**An independent check** on real daemons had a tablet meet its sponsor, each dialing in turn. The sponsor was full, damaged, wiped, put back, partial, on 0.2.0 or 0.1.0, or revoked after a handover. No answer ended. The refusal for a bare name was not run.

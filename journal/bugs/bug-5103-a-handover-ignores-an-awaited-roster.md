@@ -11,3 +11,5 @@ A root's full disk had declined the leaver's last removal. `check` refused as `f
 **Test.** `a_handover_is_stale_while_the_device_or_its_witness_awaits_a_roster_of_the_leaver`.
 
 **Cost.** None in meetings. A preview and a handover's status say that they are stale while the disk is full, a subtree around or below the key has no room, or a fact below the key is awaited.
+
+**An independent check** repeated the first case on real daemons, with the full disk at the root and at its witness. Both times the status was stale.

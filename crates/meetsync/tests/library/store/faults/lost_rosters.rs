@@ -265,21 +265,35 @@ fn one_that_a_full_disk_declines_in_an_import_is_awaited() {
     assert_eq!(version(&tablet, 1), Some(2));
 }
 
-#[test]
-fn also_if_its_signers_enrollment_is_declined_with_it_and_then_comes_alone() {
+/// A removal is declined with the enrollments of `depth` admins above it, and they come one by one.
+fn assert_awaited_below_declined_admins(depth: usize) {
     let net = Network::new();
     let (team, [first, _]) = (&net.teams[1], versions(&net));
-    let (tablet, deputy) = (tablet(&net, &[first]), net.enroll(&team[0], Role::Admin));
-    let declined = [net.roster(&deputy, 2, &team[..3]), deputy.enrollment()];
+    let (tablet, mut signer, mut declined) = (tablet(&net, &[first]), team[0].clone(), Vec::new());
+    for _ in 0..depth {
+        signer = net.enroll(&signer, Role::Admin);
+        declined.insert(0, signer.enrollment());
+    }
+    declined.insert(0, net.roster(&signer, 2, &team[..3]));
     tablet.store.fill_up();
     drop(tablet.device.add_facts(&declined));
     tablet.store.make_room();
     net.clock.advance(std::time::Duration::from_secs(1));
-    let versions = [2, 1, 0].map(|first| {
+    for first in (0..=declined.len()).rev() {
         meet_a_witness_with(&tablet, &declined[first..]);
-        version(&tablet, 1)
-    });
-    assert_eq!(versions, [None, None, Some(2)]);
+        assert_eq!(version(&tablet, 1), (first == 0).then_some(2), "it lacks {first} of the declined facts");
+    }
+}
+
+#[test]
+fn also_if_its_signers_enrollment_is_declined_with_it_and_then_comes_alone() {
+    assert_awaited_below_declined_admins(1);
+}
+
+#[test]
+#[should_panic(expected = "it lacks 2 of the declined facts")] // Known issue: bug 5520.
+fn also_if_the_enrollment_of_its_signers_sponsor_is_declined_too() {
+    assert_awaited_below_declined_admins(2);
 }
 
 #[test]
