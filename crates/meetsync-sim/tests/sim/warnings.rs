@@ -14,3 +14,15 @@ fn the_status_tells_of_a_roster_that_the_witness_lacks() {
 fn a_depot_answers_again_although_the_other_once_had_a_full_disk() {
     assert_eq!(run_partial(4_200_009_957, false).verdict, Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "though its status says")] // Known issue: bug 5262.
+fn the_status_tells_of_a_team_below_an_admin_that_the_witness_lacks() {
+    assert_eq!(run(7_201_242, false).verdict, Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "root-0 does not answer")] // Known issue: bug 5263.
+fn a_root_answers_again_although_the_other_has_awaited_an_admin() {
+    assert_eq!(run_with(7_201_197, Damage::WithBulletins, false).verdict, Ok(()));
+}
