@@ -10,7 +10,7 @@ The daemon dials again in time, but only the two devices' own teams go first (`o
 
 **Weighed.** Pushing them unasked needs no message. But it would send up to 14 KB again in every cut meeting, which is all that a poor link carries. Narrow questions would serve only the listener, and the daemon with news dials.
 
-**Wrong guess.** At first the names went as soon as the backlog was found. In meetings of 0.5 s on a weak link, 359 of 700 facts then crossed, where all had. With 32 enrollments, a thief's long chains then took the saved flood `huge-facts-both-ways` from 1.42 s to 2.63 s, against a limit of 2. The 16 KB and the eight were picked from eight pairs of figures, and give 1.48 s. `huge-facts-overdue` takes 1.91 s where it took 1.90, but was over its limit with three of four other salts already.
+**Wrong guess.** At first the names went as soon as the backlog was found. In meetings of 0.5 s on a weak link, 359 of 700 facts then crossed, where all had. With 32 enrollments, a thief's long chains then took the saved flood `huge-facts-both-ways` from 1.42 s to 2.63 s, against a limit of 2. The 16 KB and the eight were picked from eight pairs of figures, and give 1.48 s. `huge-facts-overdue` takes 1.91 s where it took 1.90, but was over its limit with three of four other salts already ([bug 5540](bug-5540-pieces-make-a-span-overdue.md)).
 
 **Tests.** `the_latest_roster_overtakes_a_backlog_of_many_teams` and the two on subkeys behind it, and `thieves/bounded_floods/news.rs`.
 
