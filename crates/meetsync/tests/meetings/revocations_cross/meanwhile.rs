@@ -197,6 +197,17 @@ fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
 
 #[test]
 fn the_latest_roster_overtakes_a_backlog_of_a_few_long_ones() {
+    assert_removals_overtake_long_rosters(0);
+}
+
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 5320.
+fn so_it_does_again_from_a_hub_that_got_it_ahead_of_them() {
+    assert_removals_overtake_long_rosters(100);
+}
+
+/// So many of the backlog reach the carrier `later` than the removals.
+fn assert_removals_overtake_long_rosters(later: usize) {
     let net = Network::new();
     let (admin, members) = (&net.teams[10][0], &net.teams[10]);
     let for_team = |team: u32| Member { scope: scope(&format!("{}/x{team}", admin.scope)), ..admin.clone() };
@@ -206,7 +217,7 @@ fn the_latest_roster_overtakes_a_backlog_of_a_few_long_ones() {
     let removals = (150..154).map(|team| net.roster(&for_team(team), 2, &members[..5])).collect_vec();
     both_ways(|order| {
         let (depot, phone) = net.pair(&[]);
-        [&backlog, &removals].into_iter().for_each(|facts| give(&depot, facts));
+        [&backlog[later..], &removals, &backlog[..later]].into_iter().for_each(|facts| give(&depot, facts));
         let [dialer, listener] = order([&depot, &phone]);
         net.meet(dialer, listener, 3.0);
         assert!(count_held(&phone, &backlog) < backlog.len());
