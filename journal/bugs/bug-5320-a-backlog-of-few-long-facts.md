@@ -12,4 +12,5 @@ A meeting that has moved 64 KB now has a backlog too.
 **Partly fixed.** That test failed before, and passes. But `checker/dialing.py` still fails: the hub has the removal after 3 s, and the gates deny only after 43 s.
 
 **Why, by an independent check.** "Latest" means latest to arrive. The removal overtakes the admin's backlog, whose rest then reaches the hub after it, at about six rosters a second. They have the removal's own chain, so sharing the places down the tree does not keep it among the 32 ([bug 3273](bug-3273-a-removal-waits-behind-a-backlog.md)). A meeting names its items only once, and the hub's next begins up to 7 s later.
-In a second run the gates took 44, 26 and 8 s for three removals, as the admin's backlog ran out. Revocations took under 1 s. No fix was tried. The marked test is `so_it_does_again_from_a_hub_that_got_it_ahead_of_them`.
+In a second run the gates took 44, 26 and 8 s for three removals, as the admin's backlog ran out. With the whole backlog at the hub from the start, they took 5 s. Revocations took under 1 s. No fix was tried. The marked test is `so_it_does_again_from_a_hub_that_got_it_ahead_of_them`.
+That check also found [bug 5541](bug-5541-a-long-roster-overtakes-nothing.md).

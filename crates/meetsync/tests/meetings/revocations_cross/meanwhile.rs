@@ -197,24 +197,34 @@ fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
 
 #[test]
 fn the_latest_roster_overtakes_a_backlog_of_a_few_long_ones() {
-    assert_removals_overtake_long_rosters(0);
+    assert_removals_overtake_long_rosters(0, 0);
 }
 
 #[test]
 #[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 5320.
 fn so_it_does_again_from_a_hub_that_got_it_ahead_of_them() {
-    assert_removals_overtake_long_rosters(100);
+    assert_removals_overtake_long_rosters(100, 0);
 }
 
-/// So many of the backlog reach the carrier `later` than the removals.
-fn assert_removals_overtake_long_rosters(later: usize) {
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 5541.
+fn so_does_one_that_is_long_itself() {
+    assert_removals_overtake_long_rosters(0, 200);
+}
+
+/// So many of the backlog reach the carrier `later` than the removals, which also add so many `newcomers`.
+fn assert_removals_overtake_long_rosters(later: usize, newcomers: u32) {
     let net = Network::new();
     let (admin, members) = (&net.teams[10][0], &net.teams[10]);
     let for_team = |team: u32| Member { scope: scope(&format!("{}/x{team}", admin.scope)), ..admin.clone() };
     let key = |number: u32| Key(FactId::of(&number.to_le_bytes()).0);
     let long = |team| for_team(team).roster_on(1, 1, (0..200).map(|member| key(200 * team + member)));
     let backlog = (0..150).map(long).collect_vec();
-    let removals = (150..154).map(|team| net.roster(&for_team(team), 2, &members[..5])).collect_vec();
+    let removal = |team| {
+        let added = (0..newcomers).map(|member| key(200 * team + member));
+        for_team(team).roster_on(1, 2, members[..5].iter().map(Member::key).chain(added))
+    };
+    let removals = (150..154).map(removal).collect_vec();
     both_ways(|order| {
         let (depot, phone) = net.pair(&[]);
         [&backlog[later..], &removals, &backlog[..later]].into_iter().for_each(|facts| give(&depot, facts));
