@@ -16,7 +16,6 @@ fn a_depot_answers_again_although_the_other_once_had_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "though its status says")] // Known issue: bug 5262.
 fn the_status_tells_of_a_team_below_an_admin_that_the_witness_lacks() {
     assert_eq!(run(7_201_242, false).verdict, Ok(()));
 }

@@ -84,7 +84,11 @@ impl AnswerContext<'_> {
                 return Ok(Some(Staleness::NotAgreed { subtree }));
             }
         }
-        for team in self.agreements[index].lacked_by_witness.iter().map(|it| &it.1).unique() {
+        // An admin that this witness lacks also stands for the teams below her scope, where others may lack a roster.
+        let is_lacked =
+            |team: &&Scope| self.agreements[index].lacked_by_witness.iter().any(|it| it.1.holds(team));
+        let named = self.agreements.iter().flat_map(|it| &it.lacked_by_witness).map(|it| &it.1);
+        for team in named.filter(is_lacked).unique() {
             if self.answers_for(team)
                 && let Err(why) = self.support_for_roster(team, self.trust.apparent_roster(team)?.as_ref())?
             {
