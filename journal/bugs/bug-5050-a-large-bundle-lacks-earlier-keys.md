@@ -13,3 +13,5 @@
 **Cost.** One search for each key in the bundle, and 16 bytes of memory for each such fact of their sponsors. Meetings and refusals are unchanged.
 
 **Limit.** A device adds only the earlier keys that it holds and can read. A failed read is only logged: to refuse the bundle would keep the named revocations from leaving a failing disk.
+
+A second check reran the case, and exported thousands of revocations. It found [bug 5480](bug-5480-a-thief-stalls-exports.md).

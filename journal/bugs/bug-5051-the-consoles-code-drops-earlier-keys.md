@@ -11,3 +11,5 @@ A tablet had moved three times. The page revoked all four keys, but its QR code 
 **Test:** `the codes for one tablet hold all its earlier keys`, which failed before.
 
 **Cost.** One more call to the daemon, and more codes to scan.
+
+A second check reran the case in Chromium.

@@ -7,3 +7,5 @@ The successor scanned a consent, and read "The revocation is in force here". A c
 A bundle that revokes nobody now has steps of its own, which say whether it was stored, was refused, or waits for its signer's enrollment.
 
 Test: `a handover's consent is not called a revocation`, which failed before. It costs nothing.
+
+A second check reran the case in Chromium.

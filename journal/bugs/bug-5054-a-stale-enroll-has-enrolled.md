@@ -11,3 +11,5 @@ A restarted coordinator had met only a phone that keeps another team. The comman
 **Tests:** `TeamNotAgreed` in `test_half_done.py`. Both failed before.
 
 **Cost.** One more question. The same commands fail as before, and `--no-team` still enrolls. They remain two signatures: if the agreement ends in the moment between them, the same command finishes the work when it is run again.
+
+A second check reran the case, and enrolled into a new and an existing team on a partial device.

@@ -124,23 +124,36 @@ impl Word {
     }
 }
 
-/// Where each signer's words lie, and how the keys begin that they speak of. So searches in one view read them only once.
+/// What searches in one view share, so that they read and verify nothing twice.
 #[derive(Default)]
-pub(crate) struct WordIndex(HashMap<Subtree, Vec<([u8; 8], Position)>>);
+pub(crate) struct WordIndex {
+    /// Where each signer's words lie, and how the keys begin that they speak of.
+    words: HashMap<Subtree, Vec<([u8; 8], Position)>>,
+    /// A thief can give thousands of keys the same earlier one.
+    said: HashMap<Key, Said>,
+}
+
+/// What a key and its sponsors have said of the keys before it.
+struct Said {
+    is_enrolled: bool,
+    /// Each with whether the key itself said so.
+    earlier: Vec<(EarlierKey, bool)>,
+    others: Absence,
+}
 
 impl WordIndex {
     /// Where the words of `signer` that may be on `key` lie, and how many it has signed in all.
     fn find(&mut self, view: &View, signer: &Subtree, key: &Key) -> Result<(Vec<Position>, usize)> {
         let start = |key: &Key| std::array::from_fn(|at| key.0[at]);
-        if !self.0.contains_key(signer) {
+        if !self.words.contains_key(signer) {
             let mut words = Vec::new();
             for at in Word::positions(view, signer)? {
                 let word = Word::read(view.read(at)?.fact.body());
                 words.push((word.map_or([0; 8], |word| start(&word.new_key())), at));
             }
-            self.0.insert(signer.clone(), words);
+            self.words.insert(signer.clone(), words);
         }
-        let (words, wanted) = (&self.0[signer], start(key));
+        let (words, wanted) = (&self.words[signer], start(key));
         Ok((words.iter().filter(|(of, _)| *of == wanted).map(|(_, at)| *at).collect(), words.len()))
     }
 }
@@ -161,39 +174,51 @@ impl Trust<'_> {
             others = Err(Gap::CutOff);
         }
         while let Some(later) = found.get(next).map(|one| one.key) {
-            // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
-            let sponsors = self.grants(&later)?.into_iter().map(|grant| grant.chain);
-            let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
-            (next, searched) = (next + 1, searched + usize::from(!sponsors.is_empty()));
+            if !index.said.contains_key(&later) {
+                let said = self.said_of(held, index, later)?;
+                index.said.insert(later, said);
+            }
+            let said = &index.said[&later];
+            (next, searched) = (next + 1, searched + usize::from(said.is_enrolled));
             if searched > MAX_SEARCHED {
                 others = Err(Gap::TooMuchToRead);
                 break;
             }
-            others = if sponsors.len() > MAX_SPONSORS {
-                Err(Gap::TooMuchToRead)
-            } else {
-                others.and(self.words_on(held, &later)?)
-            };
-            let mut signers = in_fair_order(sponsors, 1, |chain| (chain, 1));
-            signers.truncate(MAX_SPONSORS);
-            signers.extend(signers.iter().map(|sponsor| sponsor.child(later)).collect_vec());
-            for signer in &signers {
-                let (words, signed) = index.find(&self.view, signer, &later)?;
-                if signed >= MAX_READ_EACH {
-                    others = Err(Gap::TooMuchToRead);
-                }
-                for Step { proof, used_as } in self.first_word(words, later)? {
-                    let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
-                    match found.iter_mut().find(|seen| seen.key == proof.old) {
-                        // The key's thief could otherwise have an earlier one spared.
-                        Some(_) if signer.last() == Some(&later) => {}
-                        Some(seen) => seen.was_admin |= was_admin,
-                        None => found.push(EarlierKey { key: proof.old, was_admin }),
-                    }
+            others =
+                if said.others == Err(Gap::TooMuchToRead) { said.others } else { others.and(said.others) };
+            for &(old, by_itself) in &said.earlier {
+                match found.iter_mut().find(|seen| seen.key == old.key) {
+                    // The key's thief could otherwise have an earlier one spared.
+                    Some(_) if by_itself => {}
+                    Some(seen) => seen.was_admin |= old.was_admin,
+                    None => found.push(old),
                 }
             }
         }
         Ok(Findings { found: found.split_off(1), others })
+    }
+
+    fn said_of(&self, held: &Holdings, index: &mut WordIndex, key: Key) -> Result<Said> {
+        // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
+        let sponsors = self.grants(&key)?.into_iter().map(|grant| grant.chain);
+        let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
+        let others =
+            if sponsors.len() > MAX_SPONSORS { Err(Gap::TooMuchToRead) } else { self.words_on(held, &key)? };
+        let mut said = Said { is_enrolled: !sponsors.is_empty(), earlier: Vec::new(), others };
+        let mut signers = in_fair_order(sponsors, 1, |chain| (chain, 1));
+        signers.truncate(MAX_SPONSORS);
+        signers.extend(signers.iter().map(|sponsor| sponsor.child(key)).collect_vec());
+        for signer in &signers {
+            let (words, signed) = index.find(&self.view, signer, &key)?;
+            if signed >= MAX_READ_EACH {
+                said.others = Err(Gap::TooMuchToRead);
+            }
+            for Step { proof, used_as } in self.first_word(words, key)? {
+                let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
+                said.earlier.push((EarlierKey { key: proof.old, was_admin }, signer.last() == Some(&key)));
+            }
+        }
+        Ok(said)
     }
 
     /// Whether the words of `key` and of all its sponsors are held. An unknown key may be a subkey in any scope.

@@ -1,6 +1,7 @@
 //! A device's earlier keys are shown to those above them, revoked only when a person asks, and cut no team off.
 
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, KeyUse, RescueProof, Role};
+use meetsync::platform::work;
 use meetsync::ticket::{Request, WholeRequest};
 use meetsync::{CallerError, Error, MoveRisk, Standing, Terms, WhenStale};
 use meetsync_testkit::link::meet;
@@ -264,6 +265,30 @@ fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
         phone.earlier_keys(new.key()).unwrap().iter().any(|one| one.key == old.key())
     });
     assert_eq!(is_found, [true, true]);
+}
+
+#[test]
+fn an_earlier_key_that_many_keys_name_is_searched_once() {
+    let [root, ..] = roots();
+    let word = |signer: &Member, old: &Member, new: &Member| {
+        let proof = RescueProof::sign(&old.secret, root.charter.id(), new.key()).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        signer.sign(Body::Unknown { kind: 8, bytes })
+    };
+    let shared = root.enroll("shared", Role::Device, "n");
+    let (mut facts, mut keys) = (vec![shared.enrollment()], Vec::new());
+    for n in 0..200 {
+        let new = root.enroll(&format!("new {n}"), Role::Device, "n");
+        facts.extend([new.enrollment(), word(&root, &shared, &new), word(&shared, &new, &shared)]);
+        keys.push(new.key());
+    }
+    let phone = Phone::caught_up(&root).holding(&facts);
+    let before = work::so_far().reads;
+    for found in phone.earlier_keys_of_each(&keys).unwrap() {
+        assert_eq!(found.unwrap()[0].key, shared.key());
+    }
+    let reads = work::so_far().reads - before;
+    assert!(reads < 200 * 100, "{reads} reads");
 }
 
 #[test]
