@@ -7,3 +7,5 @@ A full disk declines an import with a coordinator, her admin, and that admin's r
 **Cause.** `Awaited::chain_of` follows an awaited admin to her rosters, but not to the admins that she enrolls.
 
 **Test.** `also_if_the_enrollment_of_its_signers_sponsor_is_declined_too`, marked.
+
+**Tried.** The patch beside this file follows enrollments too, where a disk has declined them. With it the test passes, and so does the case on real daemons. It is not applied: it came too late for an independent check, and for most of the simulator's seeds.
