@@ -217,6 +217,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [corrections-of-the-tools-checked](corrections-of-the-tools-checked.md) | The corrections to the tools, checked |
 | [failing-disks-check](failing-disks-check.md) | An independent check of the fixes for failing and full disks |
 | [handover-fixes-checked](handover-fixes-checked.md) | An independent check of the handover's fixes |
+| [a-snapshot-without-an-awaited-roster](a-snapshot-without-an-awaited-roster.md) | A snapshot from a device that awaits a roster adds no yes |
 | [narrower-excuses](narrower-excuses.md) | Narrower excuses |
 | [news-within-a-bound](news-within-a-bound.md) | News crosses within a bound |
 
@@ -520,7 +521,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [493](bugs/bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | partly fixed |
+| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | open |
 | [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
@@ -1007,7 +1008,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [4303](bugs/bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bugs/bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
 | [4305](bugs/bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
-| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | fixed |
+| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | partly fixed |
 | [4351](bugs/bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
 | [4352](bugs/bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | fixed |
 | [4353](bugs/bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | fixed |
@@ -1041,23 +1042,38 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [5001](bugs/bug-5001-anothers-fact-hides-an-own-decision.md) | Another's revocation hid a device's own from its schedule | fixed |
 | [5002](bugs/bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | partly fixed |
 | [5003](bugs/bug-5003-a-wider-keep-on-a-full-disk.md) | A device with a wider `keep` did not start on a full disk | fixed |
-| [5050](bugs/bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | fixed |
+| [5050](bugs/bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | partly fixed |
 | [5051](bugs/bug-5051-the-consoles-code-drops-earlier-keys.md) | The console's code for one tablet dropped its oldest keys | fixed |
 | [5052](bugs/bug-5052-the-console-calls-a-consent-a-revocation.md) | The console called a handover's consent a revocation | fixed |
 | [5053](bugs/bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | partly fixed |
-| [5054](bugs/bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | fixed |
-| [5055](bugs/bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | fixed |
+| [5054](bugs/bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | partly fixed |
+| [5055](bugs/bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | partly fixed |
 | [5100](bugs/bug-5100-a-key-guards-its-own-successor.md) | The key that a request gave up was taken as its guardian | fixed |
 | [5101](bugs/bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
 | [5102](bugs/bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
 | [5103](bugs/bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
-| [5104](bugs/bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | fixed |
+| [5104](bugs/bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | partly fixed |
 | [5105](bugs/bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
+| [5260](bugs/bug-5260-a-remnant-after-a-failed-read.md) | The judge took a remnant for a lost fact | fixed |
+| [5261](bugs/bug-5261-doubted-keys-are-read-at-every-step.md) | A meeting looked up the doubted keys at every step | fixed |
+| [5262](bugs/bug-5262-the-status-misses-a-team-below-a-lacked-admin.md) | The status can miss a refusal below an admin that a witness lacks | fixed |
+| [5263](bugs/bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | open |
 | [5290](bugs/bug-5290-a-bound-that-left-no-gap.md) | A list of replaced keys was called complete after it had stopped at a bound | fixed |
 | [5291](bugs/bug-5291-a-true-warning-failed-a-test.md) | Seed 7 of `test_every_reading.py` failed on a true reply | fixed |
+| [5320](bugs/bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | partly fixed |
 | [5370](bugs/bug-5370-an-older-peer-may-ask-sixteen-questions.md) | A peer without feature bit 7 could have 16 questions open | fixed |
 | [5400](bugs/bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
 | [5401](bugs/bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
 | [5402](bugs/bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
+| [5420](bugs/bug-5420-a-second-burst-undid-the-first-take-up.md) | A second burst of late facts left the first one's subtree unsettled at the caller | fixed |
+| [5440](bugs/bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open |
 | [5460](bugs/bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
 | [5461](bugs/bug-5461-the-judge-of-a-fallen-guardian.md) | The checker would have failed a true refusal of a guardian on a full disk | fixed |
+| [5480](bugs/bug-5480-a-thief-stalls-exports.md) | A thief's made-up earlier keys stalled exports | fixed |
+| [5500](bugs/bug-5500-a-repair-kept-unsynced-records.md) | A repair kept records that it had not synced | fixed |
+| [5501](bugs/bug-5501-a-torn-commit-in-an-old-store.md) | An old store's first commit passed for damage if it was torn | fixed |
+| [5502](bugs/bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | open |
+| [5503](bugs/bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | open |
+| [5504](bugs/bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open |
+| [5520](bugs/bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open |
+| [5540](bugs/bug-5540-pieces-make-a-span-overdue.md) | The pieces of a thief's huge fact made honest facts overdue | fixed |

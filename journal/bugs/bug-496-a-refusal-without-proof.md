@@ -43,9 +43,11 @@ It does not cover a root, coordinator or admin that has only a name for a key be
 
 ## A refuser above the device
 
-**Fixed.** A refusal without proof now ends a device's agreements if it comes from a key above it on a live chain. That key could revoke it, so its thief gains nothing. `nor_does_one_whose_name_is_kept_by_a_key_above_it` failed before.
+**Tried, and undone** ([the patch](bug-496-believe-a-key-above.patch)). With it, a refusal without proof ends a device's agreements if it comes from a key above it on a live chain. That key could revoke it, so its thief gains nothing. `nor_does_one_whose_name_is_kept_by_a_key_above_it` failed before.
 It costs no byte. An honest key says that only to a device that has fallen.
 
-**Still open** for any other refuser, by the two histories above. The device also answers again after a later meeting with a witness that has not heard, since it has no revocation to keep.
+It broke the rule that a refusal counts only if revocations bear it out. The simulator's `Lapse` failed in `--resuming` seed 41, which CI runs, and in seeds 7301781 (`--bulletins`) and 7302653 (`--at-home`). The device's refusals there looked right, so the judge would have had to learn a new excuse, and no time was left for a check of one.
 
-**An independent check** on real daemons had a tablet meet its sponsor, each dialing in turn. The sponsor was full, damaged, wiped, put back, partial, on 0.2.0 or 0.1.0, or revoked after a handover. No answer ended. The refusal for a bare name was not run.
+**Even with it,** the bug stays open for any other refuser, by the two histories above. The device also answers again after a later meeting with a witness that has not heard, since it has no revocation to keep.
+
+**An independent check** of the patch on real daemons had a tablet meet its sponsor, each dialing in turn. The sponsor was full, damaged, wiped, put back, partial, on 0.2.0 or 0.1.0, or revoked after a handover. No answer ended. The refusal for a bare name was not run.

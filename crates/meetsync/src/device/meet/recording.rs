@@ -22,7 +22,7 @@ impl Device {
                     return Ok(Some(own.as_of));
                 }
             }
-            Ok(own.is_disowned.then_some(own.as_of))
+            Ok(None)
         };
         if let Some(time) = ends_up_to().unwrap_or(Some(Duration::MAX)) {
             self.0.agreements.lock().end_up_to(time);

@@ -539,6 +539,27 @@ fn and_sends_that_of_the_fallen_sponsor() {
     assert_it_is_sent_beside_its_sponsors_fall(true, |net| &net.teams[0][0]);
 }
 
+#[test]
+#[should_panic(expected = "it waits behind the fallen team")] // Known issue: bug 5440.
+fn nor_does_a_fallen_team_hold_up_anothers_orphan() {
+    let net = Network::new();
+    let (coordinator, neighbour) = (&net.coordinators[0], &net.teams[net.coordinators.len()][0]);
+    let team = (0..20).map(|_| net.enroll(&net.teams[0][0], Role::Device)).collect_vec();
+    let stolen = [(); 2].map(|()| net.enroll(neighbour, Role::Device));
+    for falls in [false, true] {
+        let known = team.iter().chain(&stolen[..1]).map(Member::enrollment).collect_vec();
+        let station = net.device(&net.teams[3][3], &known);
+        let hearer = net.device(&net.teams[2][3], &stolen.each_ref().map(Member::enrollment));
+        let mut radio = station.broadcast(235).unwrap();
+        let fallen = team.iter().chain(falls.then_some(&net.teams[0][0]));
+        give(&station, &fallen.map(|member| net.revoke(coordinator, member)).collect_vec());
+        sending_turns(&mut radio, 30);
+        give(&station, &stolen.each_ref().map(|tablet| net.revoke(neighbour, tablet)));
+        let why = if falls { "it waits behind the fallen team" } else { "the control" };
+        assert_eq!(revoked_within(100, &mut radio, &hearer, &stolen), 2, "{why}");
+    }
+}
+
 fn assert_either_order_outlasts_a_second_sponsor(net: &Network, revoker: &Member) {
     let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
     let sender = net.device(&net.teams[1][3], &[net.revoke(revoker, tablet), net.depose(0)]);
