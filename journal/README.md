@@ -1065,6 +1065,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [5400](bugs/bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
 | [5401](bugs/bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
 | [5402](bugs/bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
+| [5403](bugs/bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | open |
 | [5420](bugs/bug-5420-a-second-burst-undid-the-first-take-up.md) | A second burst of late facts left the first one's subtree unsettled at the caller | fixed |
 | [5440](bugs/bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open |
 | [5460](bugs/bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
@@ -1077,3 +1078,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [5504](bugs/bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open |
 | [5520](bugs/bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open |
 | [5540](bugs/bug-5540-pieces-make-a-span-overdue.md) | The pieces of a thief's huge fact made honest facts overdue | fixed |
+| [5541](bugs/bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | open |

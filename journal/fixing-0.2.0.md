@@ -49,15 +49,15 @@ Every group of fixes again failed its independent check. Most corrections were m
 
 The refusals are from one run each of `meetsync-lab bench refusals --seed 1 --devices 80 --days 3 --systems android`, at `260534a6`. It has kills and boots, but no damage or full subtree, so it misses most of the refusals that the fixes add. Each bug's file names those.
 
-## Since then
+## Up to `35cc2def`
 
 | | bugs | fixed | partly | open |
 | --- | --- | --- | --- | --- |
 | newly numbered (from 4000) | 67 | 35 | 8 | 24 |
 
-Of the 115 known issues, 22 have left the list: 8, 32, 590, 763, 992, 1581, 1740, 1750, 1900, 2022, 2304, 3000, 3152, 3303, 3304, 3305, 3385, 3400, 3402, 3420, 3422, 3460. Bugs 1750 and 2022 left after a new measurement, with no new code. Bug 3422 leaves a rest as 4350, and the files of 590, 763, 1581, 1740, 3000 and 3420 name narrow rests. The README lists 124, of which 17 have no marked test.
+Of the 115 known issues, 22 have left the list: 8, 32, 590, 763, 992, 1581, 1740, 1750, 1900, 2022, 2304, 3000, 3152, 3303, 3304, 3305, 3385, 3400, 3402, 3420, 3422, 3460. Bugs 1750 and 2022 left after a new measurement, with no new code. Bug 3422 leaves a rest as 4350, and the files of 590, 763, 1581, 1740, 3000 and 3420 name narrow rests. The README then listed 124, of which 17 had no marked test.
 
-**Fixes bred 11 of the new bugs,** or made them likely: 4050, 4351 to 4353, 4420, 4440 to 4442, 4460, 4520 and 4521. Four are open: 4352, 4353, 4442 and 4521. Whether they bred 4502, 4504, 4522, 4523 and 4524 is not known.
+**Fixes bred 11 of the new bugs,** or made them likely: 4050, 4351 to 4353, 4420, 4440 to 4442, 4460, 4520 and 4521. Four were open then: 4352, 4353, 4442 and 4521. Bugs 4502, 4504 and 4522 to 4524 later proved to be mistakes of the judges and the lab.
 The fixes of 3320 and 4201 bred wrong answers, and were undone. Most corrections were again made by whoever checked, and have had no check of their own.
 
 Of about 7,000 fresh seeds over all modes, 4 failed at `2d3048cc`. Of 13,800 at `123f97a4`, 15 did. Seven of those were bug 4520, and the others are 4500 to 4504 and 4521 to 4523.
@@ -81,9 +81,65 @@ Of the 43 scripts of the first checks, 40 pass at `cb54fea6`. Two show bug 2030.
 
 A meeting that brings one roster writes 45 KB, where it wrote 0.4 KB, since the index is flushed (bug 371). That is the likeliest cause of the rise, but it was not measured by itself.
 
+## Since then
+
+| | bugs | fixed | partly | open |
+| --- | --- | --- | --- | --- |
+| newly numbered (from 5000) | 41 | 26 | 7 | 8 |
+
+Three independent checks found 16 of them. Six were mistakes of judges or tests: 5260, 5291, 5400 to 5402 and 5461.
+
+Sixteen known issues have left the list. Ten were fixed: 1761, 4051 (but for 5520), 4302, 4352, 4353, 4442, 4461, 4481, 4503 and 4521. Six were mistakes of the judges and the lab: 4501, 4502, 4504 and 4522 to 4524. Six rests that only their files had admitted have joined it: 590, 763, 1581, 1740, 3000 and 3420.
+
+**Fixes bred 10 of the new bugs:** 5262, 5400, 5401, 5420, 5440, 5460, 5461, 5480, 5501 and 5503. Two are open: 5440 and 5503. They also loosened a bound (5370), made 5500 likelier, and may have bred 5263 and 5403, which are open. The fixes of 496, and of 31 with 1030, were undone.
+
+Of about 17,000 fresh seeds over all modes while the fixes came in, 19 failed. Of the first 4,300 at `1a97b136`, after the last fix, 7 did: four are bug 5403, and in three a device needs an operator. Four earlier seeds of that kind were traced to bug 4000.
+
+Of the 43 scripts of the first checks, 42 pass at `1a97b136`. The other needs the changelog's step for `deputy accept --yes`.
+
+A record of 81,820 questions to real daemons under faults, at `cad1a823`, has no wrong answer and no loss outside the stated limits and known issues. It has refusals that its checker could not explain (bug 5403).
+
+## The whole round
+
+| bugs | found | fixed | partly | open | bred by fixes |
+| --- | --- | --- | --- | --- | --- |
+| of the first checks (2001 to 2073) | 38 | 34 | 4 | 0 | |
+| from 2100 | 108 | 93 | 8 | 7 | 35 |
+| from 3000 | 55 | 42 | 10 | 3 | 18 |
+| from 4000 | 67 | 50 | 11 | 6 | 11 |
+| from 5000 | 41 | 26 | 7 | 8 | 10 |
+| all | 309 | 245 | 40 | 24 | 74 |
+
+Those are the rows of [the index](README.md#bugs). With the older bugs, the README lists 129 known issues, of which 20 have no marked test:
+
+| kind | known issues |
+| --- | --- |
+| something acknowledged can be lost | 7 |
+| a wrong yes | 43 |
+| other wrong answers, and security | 15 |
+| a device stops | 15 |
+| a stall or a needless refusal | 36 |
+| memory, disk and false messages | 13 |
+
+### What it cost
+
+`5bb82a7d` and `54b2f64a` took turns as above. The last corrections were not measured, among them bug 5540's, which changes how long facts share the link. The latest figures for a week's backlog are in the table above.
+
+| | 0.2.0 | with the fixes |
+| --- | --- | --- |
+| slowest 1% of revocations, round trips | 1.02, 1.03, 1.02 | **1.10**, 1.01, 0.99 |
+| the same on a phone's flash | 1.24, 1.25, 1.30 | **1.32**, 1.29, 1.23 |
+| a whole sync on flash, times the least possible | 1.42, 1.43, 1.42 | **1.49, 1.48, 1.47** |
+| processor time of the meetings' benchmark, s | 340, 343, 349 | **396, 401, 390** |
+| an idle meeting, bytes | 2,496 | 2,496 |
+| honest questions refused just after a contact, % | 0.053 | 0.053 |
+| the same within the hour after | 0.46 | 0.46 |
+
+The refusals are from one run at `1a97b136`, by the command above, against the earlier run of 0.2.0. That has no damage or full disk, and so misses most of the refusals that the fixes add.
+
 ## Not done
 
-- No check in the project lets daemons dial by themselves.
 - The store's raw lookups are not private.
 - 50,000 fresh seeds have not run.
-- `scripts/check-promises` fails. At `2d3048cc`, on a busy machine, five parts passed, `strict` failed only under limits, and `partial` and `bulletins` were not run. The five fleets failed by bugs 1770, 2604 and 4268, and `handovers` by bug 2603. `phones_full` also had a device that needed an operator, which was not traced.
+- `scripts/check-promises` fails, and has not run whole. At `1a97b136`, `plain` and `phones_full` passed, and `strict` failed only under limits. `dialing` fails by bug 5320.
+- Nothing was built for bugs 284, 569, 721, 756, 991, 993, 1240, 1522, 3100, 3101, 4000 and 5502, among others.

@@ -25,3 +25,9 @@ fn the_status_tells_of_a_team_below_an_admin_that_the_witness_lacks() {
 fn a_root_answers_again_although_the_other_has_awaited_an_admin() {
     assert_eq!(run_with(7_201_197, Damage::WithBulletins, false).verdict, Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "lacks no declined fact")] // Known issue: bug 5403.
+fn a_device_awaits_only_what_it_has_declined() {
+    assert_eq!(run_with(7_350_103, Damage::Widened, false).verdict, Ok(()));
+}
