@@ -2,18 +2,18 @@
 
 Why meetsync is built as it is. Each entry is one key decision: what the problem was and how we knew, the options with their numbers, why one was chosen, and what we guessed wrong.
 
-An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures. [Earlier results](results/README.md) are kept here.
+An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../bench/results/README.md) have the current figures. [Earlier results](results/README.md) are kept here.
 [The glossary](../docs/glossary.md) explains the terms, and [the older words](older-words.md) that early entries use.
 
 ## Start here
 
 These five tell the main story, in order.
 
-1. [trust-rules](trust-rules.md): why a revoked key's own revocations must still count.
-2. [blind-spots](blind-spots.md): how a design that had passed every test was broken in ten ways, and our rules for tests since.
-3. [accepted-facts](accepted-facts.md): why we stopped trying to recognise junk.
-4. [revocations](revocations.md): six rules for six attacks, and the one change that needed none of them.
-5. [announcements](announcements.md): how a revocation came to cross in less than one round trip.
+1. [trust-rules](decisions/trust-rules.md): why a revoked key's own revocations must still count.
+2. [blind-spots](decisions/blind-spots.md): how a design that had passed every test was broken in ten ways, and our rules for tests since.
+3. [accepted-facts](decisions/accepted-facts.md): why we stopped trying to recognise junk.
+4. [revocations](decisions/revocations.md): six rules for six attacks, and the one change that needed none of them.
+5. [announcements](decisions/announcements.md): how a revocation came to cross in less than one round trip.
 
 ## The three designs
 
@@ -22,1060 +22,27 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | | its idea | what became of it |
 | --- | --- | --- |
 | the baseline, `ecab15c` | The first whole version. It sent facts as they are stored | 408 bytes on the link for each fact, and 2.66 round trips to a revocation in the slowest 1%. Early work on speed is [reported against it](results/first-design.md) |
-| **first**, `7e9863d` | Sync every valid fact. Recognise a thief's flood, and step round it | Fast (1.79 round trips), but [a thief could beat the recognition](blind-spots.md), and get a wrong yes |
-| **second**, `eb24927` | Recognise nothing. Give each subtree a fair share, send nothing below a revoked key, and say yes only after agreement | [Slower](results/second-design.md), and two thieves could still [keep a revocation out](revocations.md), since it depended on other facts |
-| **third**, the present one | The same, but a revocation carries its own proof and goes before the handshake, and no full list changes an answer | [0.95 round trips](results/README.md). Some floods [still miss the targets of speed](flood-search.md#what-is-still-broken) |
+| **first**, `7e9863d` | Sync every valid fact. Recognise a thief's flood, and step round it | Fast (1.79 round trips), but [a thief could beat the recognition](decisions/blind-spots.md), and get a wrong yes |
+| **second**, `eb24927` | Recognise nothing. Give each subtree a fair share, send nothing below a revoked key, and say yes only after agreement | [Slower](results/second-design.md), and two thieves could still [keep a revocation out](decisions/revocations.md), since it depended on other facts |
+| **third**, the present one | The same, but a revocation carries its own proof and goes before the handshake, and no full list changes an answer | [0.95 round trips](results/README.md). Some floods [still miss the targets of speed](decisions/flood-search.md#what-is-still-broken) |
 
 ## What we would tell the next team
 
-- **At the second special case, look for a design that needs neither.** Flood detection and [the rules for who pays](allowances.md#what-the-second-design-tried) each grew by one rule for each attack, and both were broken anyway.
-- **A list that is silently cut short is a wrong answer.** A thief can [overflow any list](caps.md), so make the caps [tiny in the simulator](small-caps.md).
-- **A judge must not take the product's word, or its constants.** Ours did, and [shared its blind spots](blind-spots.md#why-nothing-failed).
-- **Search for the attack, and do not only replay your own.** [The search](flood-search.md) found late revocations in every design.
-- **Have someone else check each changed test.** [About half](replaced-tests.md) of ours let something through.
-- **Trace before tuning.** We blamed [the index](depot.md) for a collapse that came from the protocol, and [the meeting](budget.md#the-floods-peak) for memory that the allocator held.
+- **At the second special case, look for a design that needs neither.** Flood detection and [the rules for who pays](decisions/allowances.md#what-the-second-design-tried) each grew by one rule for each attack, and both were broken anyway.
+- **A list that is silently cut short is a wrong answer.** A thief can [overflow any list](decisions/caps.md), so make the caps [tiny in the simulator](decisions/small-caps.md).
+- **A judge must not take the product's word, or its constants.** Ours did, and [shared its blind spots](decisions/blind-spots.md#why-nothing-failed).
+- **Search for the attack, and do not only replay your own.** [The search](decisions/flood-search.md) found late revocations in every design.
+- **Have someone else check each changed test.** [About half](checks/replaced-tests.md) of ours let something through.
+- **Trace before tuning.** We blamed [the index](decisions/depot.md) for a collapse that came from the protocol, and [the meeting](decisions/budget.md#the-floods-peak) for memory that the allocator held.
 
 ## Every entry
 
-**Trust and facts**
-
-| entry | the decision |
+| folder | what it holds |
 | --- | --- |
-| [trust-rules](trust-rules.md) | Revocations are final, so the right to revoke is narrow |
-| [verdicts](verdicts.md) | Verdicts are worked out on demand, and not kept in memory |
-| [revocations](revocations.md) | A revocation carries its own proof |
-| [signatures](signatures.md) | One rule for checking a signature, alone or in a batch |
-| [formats](formats.md) | Facts, tickets and the wire are frozen, with room to grow |
-| [agreement](agreement.md) | A yes needs a recent comparison with a trusted peer |
-| [resuming](resuming.md) | A killed app goes on answering, a boot costs one meeting, and how many questions are refused |
-| [news-checked](news-checked.md) | An independent check of resuming, later enrollments, bulletins and the fleet view |
-| [checks-checked](checks-checked.md) | An independent check of the fixes and the judges that the last checks changed |
-| [later-enrollments](later-enrollments.md) | Equal revoked keys let a meeting speak for keys that are enrolled after it |
-| [honest-teams](honest-teams.md) | Only a device that has lost its past must doubt its first peer |
+| [decisions](decisions/README.md) | one entry for each key decision of the design |
+| [rejected](rejected/README.md) | designs that were modelled or built, and then dropped |
+| [checks](checks/README.md) | checks of the system, its fixes and its tests |
+| [bugs](bugs/README.md) | one file for each bug: how it showed, its cause, its fix and its test |
+| [results](results/README.md) | the measurements of earlier commits |
 
-**The meeting**
-
-| entry | the decision |
-| --- | --- |
-| [announcements](announcements.md) | The latest revocations cross before the handshake |
-| [waiting-for-turns](waiting-for-turns.md) | An opening takes one turn, and what else an announced revocation waits for |
-| [slowest-percent](slowest-percent.md) | An offer of orphans is made ahead only if the last was of use, and why 0.8 round trips are out of reach |
-| [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
-| [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
-| [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |
-| [length-of-the-manual](length-of-the-manual.md) | Words by page, how many were only moved, and why the target is missed |
-| [older-words](older-words.md) | The words that early entries use, and what they are called now |
-| [live-thief](live-thief.md) | What a flood costs while it goes round, a second sketch that leaves it out, and why it is not rationed |
-| [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
-| [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
-| [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
-| [one-reconciler](one-reconciler.md) | One step finds any difference, and one fair queue says what goes next |
-| [scheduler](scheduler.md) | A backlog is searched only as fast as it moves. What each rule of the queue gains |
-| [meeting-choices](meeting-choices.md) | The order, pace, guesses and timeouts that the protocol leaves free |
-| [sketches](sketches.md) | Guess that the peer lacks the latest facts, and let the sketch correct the guess |
-| [sending a backlog](sending-a-backlog.md) | No stream and no new message: larger slices that rest on the guess, read from the newest tables |
-| [meeting-speed-checked](meeting-speed-checked.md) | An independent check of the pipeline, the early reading, bursts and the larger windows |
-| [depot](depot.md) | A busy device allows for what has changed since it asked |
-| [wire](wire.md) | Facts are packed against what the receiver holds (*partly superseded*) |
-| [allowances](allowances.md) | Each subtree has a bounded share of the disk |
-| [caps](caps.md) | A full list never changes an answer, and a peer pays in bytes for the work that it causes |
-| [datagrams](datagrams.md) | A revocation fits 106 bytes, with no connection |
-| [salts](salts.md) | Probes ask about no sponsor twice and are paced, so that floods' limits do not hang on a salt |
-| [older-peers](older-peers.md) | A peer from before release 0.1.0 only swaps revocations |
-| [bluetooth](bluetooth.md) | A beacon of 13 bytes, and one schedule and one loop for every kind of link |
-| [revocation-first](revocation-first.md), [floods](floods.md) | The first design's handshake, and its recognition of floods (*superseded*) |
-
-**The store, and what a device costs**
-
-| entry | the decision |
-| --- | --- |
-| [syncs](syncs.md) | A commit takes two rounds of syncs, and commits that wait together share them |
-| [durability-checked](durability-checked.md) | An independent check of group commit and the bulk path, with many callers at once |
-| [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
-| [format-15](format-15.md) | The migration rewrites nothing, and old files stay until all in them is durable elsewhere |
-| [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |
-| [bulk-path](bulk-path.md) | Facts are prepared on all cores ahead of a short commit, with filters that last only as long as the backlog |
-| [packing](packing.md) | Records refer to earlier ones, which halves the disk |
-| [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
-| [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
-| [speed-against-0.1.0](speed-against-0.1.0.md) | Every run against the last release: most rows gained, and most targets are missed |
-| [receiving-pipeline](receiving-pipeline.md) | A peer's facts are checked and committed beside the link, and later messages wait for them |
-| [cost-of-receiving](cost-of-receiving.md) | The profiles of a backlog and of short meetings, and why small savings do not reach their targets |
-| [cost-of-a-meeting](cost-of-a-meeting.md) | Every target for cost, met or missed and why; other allocators; 10 and 30 million facts |
-| [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
-| [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
-| [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |
-| [dependencies](dependencies.md) | We sum the digest ourselves. What a phone links |
-
-**Tools for people**
-
-| entry | the decision |
-| --- | --- |
-| [admin-tools](admin-tools.md) | Previewing a revocation; joining in two steps; rescue; bundles |
-| [one-secret](one-secret.md) | A device keeps one secret, and only a person revokes its earlier keys |
-| [handover](handover.md) | An admin can leave without anyone needing a new key |
-| [whole-handovers](whole-handovers.md) | A handover copies everything or refuses, only a person runs a late copy, and a deputy can stand by |
-| [check-of-the-tools](check-of-the-tools.md) | An independent check of one secret, roster edits, handovers and the deputy: what held, and what broke |
-| [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
-| [bulletins](bulletins.md) | A yes says how old its news is, and a depot can demand an age |
-| [fleet-view](fleet-view.md) | What headquarters can know of its fleet; keeping whom a revocation has reached; naming builds |
-| [early answers](early-answers.md) | A new device answers for its team once its sponsor has briefed it |
-| [partial devices](partial-devices.md) | A device keeps only some scopes, and only their names cross the link |
-| [their independent check](partial-check.md) | One wrong yes, what a thief can fill of a phone, and new and partial devices in the history checker |
-| [a partial device's own scope](own-scope.md) | `keep` alone says what is kept, and a device signs only in a scope that it keeps |
-| [a check of the last fixes](check-of-the-last-fixes.md) | The last changes of rule and of the judges, tried by someone else; bug 1341 is no limit |
-| [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
-| [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
-| [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
-| [crowds-of-callers](crowds-of-callers.md) | Callers wait for a place, so each announcement is read |
-| [plain-use-checked](plain-use-checked.md) | An independent check of the meeting's new rules, the daemon, and what people type |
-| [cost-of-looking](cost-of-looking.md) | What each request and command costs at 3 million facts, and how lists are paged |
-| [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
-| [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
-| [check-of-the-radio](check-of-the-radio.md) | An independent check of the radio's budget, of crowds, and of the home standing in for the second copy |
-| [radio-budget](radio-budget.md) | A day on one battery: gossip at a bounded rate, quotas for revocations, and metered links |
-| [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
-| [console-says-what-is-so](console-says-what-is-so.md) | The console asks the device, where it had guessed |
-| [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
-| [three-days](three-days.md) | Where three new users stumbled, and what was changed |
-| [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
-| [platforms](platforms.md) | Where the code disagreed with Android, iOS and others |
-| [android-library](android-library.md) | Linking the Android library with no NDK at hand |
-| [an-admins-app](an-admins-app.md) | The bindings get an admin's screens, by the program's own code |
-| [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
-
-**How it is tested**
-
-| entry | the decision |
-| --- | --- |
-| [proof](proof.md) | The laws are proved of a model, and that same model answers the library's test cases |
-| [faults](faults.md) | A deterministic simulator, and the bugs that it found |
-| [test-kit](test-kit.md) | The tests share one model, signer, radio and disk, and which copies stay |
-| [small-caps](small-caps.md) | The simulator overflows every list, and counts work |
-| [flood-search](flood-search.md) | A search for the most harmful flood |
-| [contract-judge](contract-judge.md) | A judge that knows only the contract, what it catches by itself, and how the simulator judges the home |
-| [real-faults](real-faults.md) | An independent checker of real machines that lose power |
-| [contract-judge-of-real-runs](contract-judge-of-real-runs.md) | A second judge of the same record, which knows only the contract and counts refusals |
-| [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
-| [judging-the-home](judging-the-home.md) | Each rule of the judges that changed for the home and for roster edits, and why |
-| [attacks](attacks.md) | What got in when each design was attacked, and what held |
-| [not-converging](not-converging.md) | Why half of 403 bugs came from earlier fixes, and what we do instead |
-| [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
-| [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
-| [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
-| [revoked-keys-in-the-index](revoked-keys-in-the-index.md) | The digest of the revoked keys is a sum, and the orphans wait in a queue, so nothing goes through all revoked keys |
-| [whole-store-jobs](whole-store-jobs.md) | Export, compaction and audit on all cores, an audit that sorts on disk, and why a fact still takes 320 bytes |
-| [starts-and-questions](starts-and-questions.md) | What made a start, a question and `status` grow with the store, what each change gained, and what is left |
-| [check-of-the-caches](check-of-the-caches.md) | An independent check of the caches, the digest of the revoked keys and the cheaper start |
-| [home-check](home-check.md) | An independent check of the home and the migration on real processes: no yes unless every copy was lost, and four ways to stop a device |
-| [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
-| [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
-| [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
-| [changed-judges-checked](changed-judges-checked.md) | An independent check of the later changes to judges and fault tests: what stood, what was narrowed, and what was taken back |
-| [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
-| [last-check-of-0.2.0](last-check-of-0.2.0.md) | An independent check of `215e0d4c` against the promises, with a second judge, and what no record shows |
-| [partial-handovers](partial-handovers.md) | An independent check of handovers among new and partial devices, with floods, full disks, kills and peers of 0.1.0 |
-| [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
-| [the-last-100000-seeds](the-last-100000-seeds.md) | The long run of the simulator on the frozen code, and the cause of each failure |
-| [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
-| [met-and-missed](met-and-missed.md) | Each requirement of six redesigns: the test that shows it, or why it is missed |
-| [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
-| [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
-| [changes-up-to-0.1.0](changes-up-to-0.1.0.md) | The changelog of the three designs and of release 0.1.0 |
-| [the-fleets-61-alarms](the-fleets-61-alarms.md) | Which violations among 40,000 devices were the lab's, and which the product's |
-| [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
-| [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
-| [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
-| [whole-fleet](whole-fleet.md) | Why 40,000 devices missed three of five checks, and the forecast for 400,000 |
-| [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
-
-**Fixing the bugs of 0.2.0**
-
-| entry | its subject |
-| --- | --- |
-| [fixing-0.2.0](fixing-0.2.0.md) | Fixing the bugs of 0.2.0: the count and the cost |
-| [every-cure](every-cure.md) | Every refusal's cure is tried |
-| [gaps-check](gaps-check.md) | An independent check of the fixes for lost rosters and full subtrees |
-| [second-copy-fixes-checked](second-copy-fixes-checked.md) | The fixes of the second copy, checked |
-| [check-of-earlier-keys-and-gaps](check-of-earlier-keys-and-gaps.md) | A check of the fixes to earlier keys, gaps and refused input |
-| [check-of-the-radios-news](check-of-the-radios-news.md) | An independent check of the radio's news |
-| [gaps-second-check](gaps-second-check.md) | A second independent check of the fixes for lost rosters and full subtrees |
-| [witnesses-check](witnesses-check.md) | An independent check of the fixes about witnesses |
-| [disputed-members-checked](disputed-members-checked.md) | An independent check of disputed members, and of five changes to the tests |
-| [check-of-the-orphans-and-guardians-fixes](check-of-the-orphans-and-guardians-fixes.md) | An independent check of the fixes of bugs 763 and 4250 to 4269 |
-| [check-of-the-fixes-for-floods](check-of-the-fixes-for-floods.md) | An independent check of the fixes for floods |
-| [check-of-the-handover-and-config-fixes](check-of-the-handover-and-config-fixes.md) | A check of the fixes to handovers, earlier keys and a mistaken config |
-| [check-of-the-homes-label](check-of-the-homes-label.md) | An independent check of the home's label |
-| [check-of-the-news-in-meetings](check-of-the-news-in-meetings.md) | An independent check of the news in meetings |
-| [check-of-the-seeds-fixes](check-of-the-seeds-fixes.md) | A check of the fixes that the seeds led to, and of seven judges |
-| [store-fixes-checked](store-fixes-checked.md) | The fixes of the store's losses, checked |
-| [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
-| [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
-| [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
-| [corrections-of-the-briefing-checked](corrections-of-the-briefing-checked.md) | The corrections of the briefing and of input, checked |
-| [corrections-of-the-disk-checked](corrections-of-the-disk-checked.md) | An independent check of the corrections for the disk |
-| [corrections-of-the-tools-checked](corrections-of-the-tools-checked.md) | The corrections to the tools, checked |
-| [failing-disks-check](failing-disks-check.md) | An independent check of the fixes for failing and full disks |
-| [handover-fixes-checked](handover-fixes-checked.md) | An independent check of the handover's fixes |
-| [a-snapshot-without-an-awaited-roster](a-snapshot-without-an-awaited-roster.md) | A snapshot from a device that awaits a roster adds no yes |
-| [narrower-excuses](narrower-excuses.md) | Narrower excuses |
-| [news-within-a-bound](news-within-a-bound.md) | News crosses within a bound |
-
-**Designs that were rejected** after [the hunt for bugs did not converge](not-converging.md)
-
-| entry | why |
-| --- | --- |
-| [rejected-three-ways](rejected-three-ways.md) | A simpler wire has one room for unknown keys, and one flood fills it on every device |
-| [rejected-permanent-marks](rejected-permanent-marks.md) | If marks outlast a fall, a revoked thief's junk travels again, and a wrong yes remains |
-| [rejected-alarms](rejected-alarms.md) | An alarm for a dropped revocation silences a phone, or ends too soon |
-| [rejected-removals](rejected-removals.md) | Removals that veto a roster arm thieves, and leave 45% of the yeses for removed members |
-| [rejected-self-revocation](rejected-self-revocation.md) | Whoever photographs a request could revoke the device's old keys |
-| [rejected-anchor](rejected-anchor.md) | A stamp outside the backup is less safe on plain Linux than the rules for witnesses |
-| [rejected-bulletin-chain](rejected-bulletin-chain.md) | An hourly chain of bulletins arrives slowly, and one lost link ends it |
-
-## Bugs
-
-Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
-**Forced** means that the file argues why no fix is possible. **Not tried** means that none was built, though the file may weigh some.
-Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
-
-### Limits that have no test
-
-These are left of fixed bugs, or lie beside open ones. No marked test shows them. The list has those that we know to matter most, and the files have smaller ones.
-
-| bug | what is left |
-| --- | --- |
-| | **A revoked key can be trusted** |
-| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
-| | **Work can be lost or undone** |
-| [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| | **Other limits** |
-| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
-
-### Every bug
-
-| bug | what happened | state |
-| --- | --- | --- |
-| [1](bugs/bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
-| [2](bugs/bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed by the home, up to its room for names |
-| [3](bugs/bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed by the home up to a bound, which is limit D |
-| [4](bugs/bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
-| [5](bugs/bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
-| [6](bugs/bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | partly fixed |
-| [7](bugs/bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
-| [8](bugs/bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
-| [9](bugs/bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
-| [10](bugs/bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
-| [11](bugs/bug-11-forked-processes.md) | A forked process went on using the device | fixed |
-| [12](bugs/bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
-| [13](bugs/bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
-| [14](bugs/bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
-| [15](bugs/bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
-| [16](bugs/bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | fixed up to a bound; some bound is forced. The rest, after a raise, was not tried |
-| [17](bugs/bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed; the rest is forced, since each case has an honest twin |
-| [18](bugs/bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
-| [19](bugs/bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
-| [20](bugs/bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
-| [21](bugs/bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
-| [22](bugs/bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
-| [23](bugs/bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
-| [24](bugs/bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
-| [25](bugs/bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
-| [26](bugs/bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
-| [27](bugs/bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
-| [28](bugs/bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | ended by [one secret](one-secret.md) |
-| [29](bugs/bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
-| [30](bugs/bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bugs/bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed, but for removals by 0.1.0 |
-| [32](bugs/bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
-| [33](bugs/bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
-| [34](bugs/bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
-| [35](bugs/bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | fixed |
-| [36](bugs/bug-36-old-key-of-a-rescued-tablet.md) | The console offered a rescued tablet's old key for the tablet | fixed |
-| [37](bugs/bug-37-who-asks-a-guardian.md) | A guardian was not told that the asker is revoked | fixed |
-| [38](bugs/bug-38-forged-cosignatures.md) | A forged cosignature was shown as a guardian's | fixed |
-| [39](bugs/bug-39-a-consent-after-the-owner-was-asked.md) | A consent was signed on checks that had gone out of date | fixed |
-| [40](bugs/bug-40-a-team-runs-out-of-versions.md) | A thief left a team with no version to sign | fixed |
-| [41](bugs/bug-41-a-link-among-the-welcomes.md) | A link among the welcomes destroyed the admin's key | fixed |
-| [42](bugs/bug-42-two-commands-at-once.md) | Two commands at once lost a key, or nicknames | fixed |
-| [43](bugs/bug-43-join-on-a-wiped-root.md) | `join` wrote over a wiped root's credentials | fixed |
-| [44](bugs/bug-44-false-previews.md) | Previews were false | fixed |
-| [45](bugs/bug-45-a-snapshot-that-nobody-vouches-for.md) | A snapshot that nobody vouched for left a fleet stale for good | fixed |
-| [46](bugs/bug-46-unknown-arguments.md) | Unknown arguments were ignored | fixed |
-| [47](bugs/bug-47-a-stranger-ends-discovery.md) | A stranger ended the finding of peers | fixed |
-| [48](bugs/bug-48-a-stranger-takes-memory.md) | A stranger on the Wi-Fi took memory without bound | fixed |
-| [49](bugs/bug-49-a-task-dies-unnoticed.md) | A task of the daemon died unnoticed | fixed |
-| [50](bugs/bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | fixed |
-| [51](bugs/bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
-| [52](bugs/bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
-| [53](bugs/bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
-| [54](bugs/bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; a stolen admin's own subtree is a limit, and two targets of speed are missed |
-| [55](bugs/bug-55-a-repair-starts-over.md) | A repair starts over at each start | partly fixed |
-| [56](bugs/bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
-| [57](bugs/bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
-| [58](bugs/bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
-| [59](bugs/bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
-| [60](bugs/bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
-| [61](bugs/bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
-| [62](bugs/bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
-| [62](bugs/bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | fixed |
-| [63](bugs/bug-63-news-before-the-modem.md) | Revocations from before a modem was plugged in waited for hundreds of turns | fixed |
-| [64](bugs/bug-64-bluez-restarts.md) | After a quick restart of BlueZ, the service was not registered again | fixed |
-| [65](bugs/bug-65-false-reasons.md) | False reasons | fixed |
-| [66](bugs/bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
-| [67](bugs/bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
-| [68](bugs/bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
-| [69](bugs/bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed; the rest is forced |
-| [70](bugs/bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
-| [71](bugs/bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
-| [72](bugs/bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
-| [73](bugs/bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
-| [74](bugs/bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
-| [75](bugs/bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
-| [76](bugs/bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
-| [78](bugs/bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | partly fixed |
-| [81](bugs/bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | partly fixed |
-| [82](bugs/bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
-| [83](bugs/bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
-| [85](bugs/bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed |
-| [86](bugs/bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
-| [87](bugs/bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
-| [88](bugs/bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
-| [89](bugs/bug-89-the-last-positions.md) | The log could run past its last position | fixed |
-| [90](bugs/bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | fixed |
-| [91](bugs/bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
-| [95](bugs/bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
-| [98](bugs/bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
-| [99](bugs/bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | fixed |
-| [100](bugs/bug-100-caught-up-before-the-orphans.md) | A device caught up before the orphans had crossed | fixed |
-| [101](bugs/bug-101-a-declined-orphan.md) | An orphan that a full disk declined was forgotten | fixed |
-| [102](bugs/bug-102-a-notice-that-cuts-off-itself.md) | A notice that cut off only itself was not forgiven within its commit | fixed |
-| [103](bugs/bug-103-one-word-counts-twice.md) | One thief's word still counts twice | fixed |
-| [104](bugs/bug-104-four-fresh-seeds.md) | Four fresh seeds fail | fixed |
-| [105](bugs/bug-105-a-thief-uses-up-the-samples.md) | One thief used up what a meeting sends into all full subtrees | fixed |
-| [106](bugs/bug-106-the-list-of-unpaid-revocations.md) | A revocation that waited for its key was lost with one file, or pushed out by its thief | fixed |
-| [107](bugs/bug-107-two-hubs-confirm-each-other.md) | The recorder provisioned a device that a meeting could have confirmed | fixed |
-| [108](bugs/bug-108-a-kill-within-a-check.md) | The simulator's healing did not start a device that had died unseen | fixed |
-| [110](bugs/bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
-| [111](bugs/bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
-| [112](bugs/bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
-| [113](bugs/bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up | fixed |
-| [114](bugs/bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
-| [115](bugs/bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
-| [116](bugs/bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
-| [117](bugs/bug-117-the-key-of-an-earlier-request.md) | A stolen tablet kept the key of an earlier request | fixed |
-| [118](bugs/bug-118-a-late-copy-undoes-a-removal.md) | A late copy put back a member whom the leaver had dropped | fixed |
-| [119](bugs/bug-119-a-question-for-another-connection.md) | A TLS handshake was asked about another's key | fixed |
-| [130](bugs/bug-130-provision-keeps-one-copy.md) | The revocations that `provision` brought had one copy | fixed |
-| [131](bugs/bug-131-provision-drops-a-held-revocation.md) | `provision` or a wipe threw away the revocation of a moved device's old key | fixed |
-| [132](bugs/bug-132-joining-twice.md) | A new tablet that joined twice counted as wiped | fixed |
-| [133](bugs/bug-133-a-relative-folder.md) | An app that changed its working directory wrote into the wrong folder | fixed |
-| [134](bugs/bug-134-clients-take-every-descriptor.md) | A thousand idle clients of the API shut out every carrier | fixed |
-| [135](bugs/bug-135-a-start-silences-the-radio.md) | Revocations from before a start waited hours for the radio | fixed |
-| [136](bugs/bug-136-a-failed-first-start.md) | A new tablet whose first start failed counted as wiped | fixed |
-| [137](bugs/bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
-| [138](bugs/bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
-| [139](bugs/bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
-| [145](bugs/bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; the rest is measured, and would take another wire |
-| [146](bugs/bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
-| [147](bugs/bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
-| [148](bugs/bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
-| [150](bugs/bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
-| [151](bugs/bug-151-the-console-and-an-admins-new-key.md) | The console revoked an admin's old key with no word of her new one | fixed |
-| [152](bugs/bug-152-a-held-revocation-with-one-copy.md) | The revocation of a moved device's old key was left with one copy | fixed |
-| [153](bugs/bug-153-a-mark-for-one-revocation.md) | Failed syncs and a restart left a mark for one revocation | fixed |
-| [154](bugs/bug-154-wiped-after-a-join.md) | A device that was wiped just after a `join` passed for new | fixed |
-| [155](bugs/bug-155-revoked-through-the-sponsors-api.md) | A revocation through the sponsor's own API left the earlier key | fixed |
-| [156](bugs/bug-156-a-crafted-request.md) | A crafted request made its sponsor sign without limit, or kept earlier keys alive | fixed |
-| [157](bugs/bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
-| [160](bugs/bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
-| [161](bugs/bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
-| [162](bugs/bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
-| [163](bugs/bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
-| [165](bugs/bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
-| [166](bugs/bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
-| [167](bugs/bug-167-named-keys-were-forgotten.md) | The keys that the mark named were forgotten in the next run | fixed |
-| [168](bugs/bug-168-a-twin-that-stayed-behind.md) | A failed write to the spare's twin was not tried again | fixed |
-| [170](bugs/bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | fixed |
-| [171](bugs/bug-171-a-snapshot-makes-a-root-its-own.md) | A snapshot made its signer's root the device's own | fixed |
-| [172](bugs/bug-172-a-bundle-after-a-meeting.md) | A bundle began no wait if the device had met its signer | fixed |
-| [173](bugs/bug-173-a-second-copy-from-a-snapshot.md) | A second copy that was filled from a thief's snapshot counted as whole | fixed |
-| [175](bugs/bug-175-a-snapshot-enrolls-a-key-that-waits.md) | A snapshot enrolled a key whose revocation waited, and the device said yes | fixed |
-| [176](bugs/bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
-| [177](bugs/bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
-| [178](bugs/bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
-| [179](bugs/bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
-| [180](bugs/bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
-| [181](bugs/bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed |
-| [182](bugs/bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
-| [183](bugs/bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
-| [184](bugs/bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
-| [185](bugs/bug-185-a-radio-timer-stopped-for-good.md) | The radio never sent the revocation of a key that came back under another sponsor | fixed |
-| [186](bugs/bug-186-a-root-was-not-entitled.md) | A root was told that it may not revoke a key | fixed |
-| [187](bugs/bug-187-a-raise-after-the-takeover.md) | `handover status` said that revoking costs nothing, though a raised allowance would fall | fixed |
-| [188](bugs/bug-188-lost-credentials.md) | A device that had lost `credentials` was told to join or found | fixed |
-| [189](bugs/bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |
-| [190](bugs/bug-190-a-search-that-never-lets-go.md) | After one short meeting, two devices fell behind for good | fixed |
-| [195](bugs/bug-195-a-thief-crowds-out-its-own-key.md) | A thief pushed its own key out of what a fresh key repeats | fixed |
-| [196](bugs/bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | fixed |
-| [200](bugs/bug-200-one-unreadable-request.md) | One unreadable request kept other devices' earlier keys alive | fixed |
-| [201](bugs/bug-201-a-removed-working-directory.md) | A daemon lost its store when the folder that it was started in was removed | fixed |
-| [202](bugs/bug-202-a-flood-from-before-a-start.md) | After a start, a thief's flood goes on the radio before honest revocations | fixed |
-| [203](bugs/bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | fixed |
-| [205](bugs/bug-205-a-failed-release-without-its-marker.md) | A release that failed without its marker held up no answer | fixed |
-| [206](bugs/bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | fixed |
-| [207](bugs/bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | fixed |
-| [208](bugs/bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | fixed |
-| [209](bugs/bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | fixed |
-| [210](bugs/bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | fixed |
-| [211](bugs/bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
-| [212](bugs/bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
-| [215](bugs/bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
-| [216](bugs/bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | fixed |
-| [217](bugs/bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |
-| [220](bugs/bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | fixed |
-| [221](bugs/bug-221-a-thief-drops-out-further-on.md) | A thief's key dropped out of what is repeated, some fresh keys further on | fixed |
-| [222](bugs/bug-222-a-meeting-that-could-not-be-recorded.md) | A meeting that could not be recorded gave no cause | fixed |
-| [223](bugs/bug-223-a-backup-from-just-after-join.md) | A backup from just after `join` passed for a new device | fixed |
-| [224](bugs/bug-224-a-snapshot-of-the-same-machine.md) | A snapshot of the same machine began no wait for a second word | fixed |
-| [240](bugs/bug-240-a-new-share-at-each-restart.md) | Each restart gave a thief a new share of the spare | fixed |
-| [250](bugs/bug-250-old-records-without-a-manifest.md) | Without a manifest, a flipped bit cost a record of an earlier format | fixed |
-| [260](bugs/bug-260-a-thief-evicts-the-cut-searches.md) | A thief with 64 keys pushed out every search that had been cut | fixed |
-| [261](bugs/bug-261-a-queue-beyond-the-budget.md) | One meeting's queue could exceed the memory of all meetings | fixed |
-| [270](bugs/bug-270-an-import-during-a-repair.md) | `import` during a repair dropped the revocation | fixed |
-| [271](bugs/bug-271-an-honest-bundle-is-called-junk.md) | `import` refused an honest bundle, with a false reason | fixed |
-| [272](bugs/bug-272-a-thief-fills-the-qr-code.md) | Seven revocations by a thief filled the QR code | fixed |
-| [273](bugs/bug-273-bundles-leave-out-orphans.md) | Bundles left out the revocation of a key that is cut off | fixed |
-| [274](bugs/bug-274-old-revocations-push-a-crate-off-the-radio.md) | After 256 old revocations, the radio never sent most of a crate's | fixed |
-| [275](bugs/bug-275-finish-drops-what-has-arrived.md) | The bindings' `finish` dropped revocations that had arrived | fixed |
-| [276](bugs/bug-276-a-refused-neighbour-is-not-dialed.md) | A neighbour that had been refused was not dialed once it was enrolled | fixed |
-| [277](bugs/bug-277-a-conflict-with-an-unread-roster.md) | The judge called a true conflict made up, since nobody had read one of its rosters | fixed |
-| [278](bugs/bug-278-damage-passes-for-a-wrong-cursor.md) | Damage in the record at a cursor passed for a wrong cursor | fixed |
-| [279](bugs/bug-279-one-bit-and-the-past-is-lost.md) | One flipped bit could still make a device catch up again | fixed |
-| [280](bugs/bug-280-an-old-key-outlives-a-fallen-new-one.md) | An old key was kept if the present one was not trusted | fixed |
-| [281](bugs/bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
-| [282](bugs/bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
-| [283](bugs/bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed |
-| [285](bugs/bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
-| [290](bugs/bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
-| [291](bugs/bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
-| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
-| [293](bugs/bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
-| [294](bugs/bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | fixed |
-| [295](bugs/bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
-| [296](bugs/bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
-| [297](bugs/bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
-| [298](bugs/bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; the listing ends with the link, but right after the flood the meeting is cut |
-| [300](bugs/bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
-| [301](bugs/bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
-| [302](bugs/bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
-| [303](bugs/bug-303-a-large-mark-ends-all-witnessing.md) | A mark over many enrollments ended all witnessing | fixed |
-| [304](bugs/bug-304-a-failing-file-kept-its-twin-empty.md) | A failing file of the spare kept its twin from being written | fixed |
-| [310](bugs/bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
-| [311](bugs/bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
-| [312](bugs/bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
-| [314](bugs/bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | fixed, within its fallen subtree's room |
-| [320](bugs/bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
-| [321](bugs/bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
-| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | open |
-| [331](bugs/bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
-| [350](bugs/bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
-| [351](bugs/bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
-| [352](bugs/bug-352-a-position-in-another-log.md) | A position in one log was taken for one in another | fixed |
-| [353](bugs/bug-353-a-wait-ended-with-an-earlier-one.md) | The wait below a tablet ended with an earlier one below its admin | fixed |
-| [354](bugs/bug-354-a-thief-repeats-honest-revocations.md) | A stolen tablet made the new keys of another team wait | fixed |
-| [355](bugs/bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | fixed |
-| [360](bugs/bug-360-the-voucher-of-a-request-is-erased.md) | A device erased the key that vouched for its open request | fixed |
-| [361](bugs/bug-361-a-revoked-request-ends-a-trusted-key.md) | The revocation of a key that was never enrolled ended the trusted one | fixed |
-| [362](bugs/bug-362-a-restored-key-ends-a-later-one.md) | A key from a backup ended a later one | fixed |
-| [363](bugs/bug-363-one-bundles-orphans-stop-the-next.md) | One bundle's orphans stopped the import of the next | fixed |
-| [364](bugs/bug-364-a-full-disk-is-blamed-on-the-paper.md) | A full disk was blamed on the paper | fixed |
-| [365](bugs/bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
-| [366](bugs/bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
-| [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
-| [372](bugs/bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
-| [380](bugs/bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
-| [381](bugs/bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
-| [382](bugs/bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
-| [390](bugs/bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
-| [391](bugs/bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |
-| [400](bugs/bug-400-a-backup-from-before-a-wipe.md) | The judge said that events were skipped, after a backup from before a wipe was put back | fixed |
-| [410](bugs/bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | fixed |
-| [411](bugs/bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | fixed |
-| [412](bugs/bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | fixed |
-| [420](bugs/bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | fixed |
-| [421](bugs/bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
-| [430](bugs/bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
-| [431](bugs/bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
-| [440](bugs/bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
-| [441](bugs/bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | ended: [such a peer gets no exchange](older-peers.md) |
-| [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` is measured, and changed no answer |
-| [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed; a quiet revocation is not offered to neighbours, which is limit D |
-| [490](bugs/bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
-| [491](bugs/bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
-| [492](bugs/bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
-| [493](bugs/bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
-| [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
-| [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | open |
-| [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
-| [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
-| [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
-| [502](bugs/bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
-| [503](bugs/bug-503-a-handover-loses-a-flag.md) | A handover lost the flag on an undone removal | fixed |
-| [504](bugs/bug-504-the-console-takes-a-paper-and-names-no-earlier-key.md) | The console took a paper and named no earlier key | fixed |
-| [510](bugs/bug-510-an-app-is-not-told-of-an-admins-key.md) | An app was not told of a stolen admin's earlier key | fixed |
-| [511](bugs/bug-511-an-app-does-not-say-that-it-was-an-admin.md) | `revoke` ended an admin's earlier key, and her team, if her device was an app | fixed |
-| [512](bugs/bug-512-an-app-enrolls-a-known-key.md) | An app enrolled a cut-off key again, unasked | fixed |
-| [513](bugs/bug-513-an-app-sees-no-undone-removal.md) | An app never saw the flag on an undone removal | fixed |
-| [514](bugs/bug-514-a-tablet-that-has-moved.md) | Revoking a tablet that had moved did not name its new key | fixed |
-| [515](bugs/bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
-| [520](bugs/bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
-| [521](bugs/bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bugs/bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed, unless over an eighth of a huge roster lie in full subtrees |
-| [530](bugs/bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
-| [531](bugs/bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
-| [532](bugs/bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
-| [533](bugs/bug-533-a-batch-puts-back-a-dropped-key.md) | `enroll-all` put back a key that was dropped after a run that was cut short | fixed |
-| [534](bugs/bug-534-provision-fails-after-the-swap.md) | `provision` failed after it had changed the store | fixed |
-| [535](bugs/bug-535-signals-during-a-restart.md) | A restarting daemon lost SIGTERM, and died of SIGHUP | fixed |
-| [536](bugs/bug-536-serve-beside-a-command.md) | `serve` failed with `in_use` if a command had the folder | fixed |
-| [537](bugs/bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
-| [538](bugs/bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
-| [550](bugs/bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | fixed |
-| [552](bugs/bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
-| [553](bugs/bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
-| [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | ended by [one secret](one-secret.md) |
-| [555](bugs/bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | ended by [one secret](one-secret.md) |
-| [556](bugs/bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | ended by [one secret](one-secret.md) |
-| [560](bugs/bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
-| [561](bugs/bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
-| [562](bugs/bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
-| [563](bugs/bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed |
-| [564](bugs/bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
-| [565](bugs/bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
-| [566](bugs/bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
-| [567](bugs/bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
-| [568](bugs/bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | open |
-| [570](bugs/bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
-| [580](bugs/bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
-| [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
-| [582](bugs/bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
-| [583](bugs/bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | partly fixed |
-| [591](bugs/bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
-| [592](bugs/bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
-| [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed, but for removals by 0.1.0 |
-| [600](bugs/bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
-| [601](bugs/bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
-| [602](bugs/bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
-| [603](bugs/bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | fixed |
-| [604](bugs/bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | fixed |
-| [610](bugs/bug-610-the-spare-pushes-out-stored-revocations.md) | A thief's junk in the spare pushes stored revocations out of a handover | fixed |
-| [611](bugs/bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
-| [615](bugs/bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
-| [620](bugs/bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
-| [621](bugs/bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed on the device that the carrier meets; the rest is under bug 481 |
-| [630](bugs/bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
-| [631](bugs/bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
-| [632](bugs/bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
-| [633](bugs/bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
-| [634](bugs/bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | fixed |
-| [640](bugs/bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
-| [641](bugs/bug-641-the-judge-and-a-cut-off-release.md) | The judge said that cut-off facts came from a peer, when they had been pending | fixed, in the judge |
-| [650](bugs/bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | fixed |
-| [651](bugs/bug-651-an-erased-key-comes-back.md) | A key that `join` erased comes back from a backup, and ends the one in use | fixed, by undoing the fix of bug 556 |
-| [652](bugs/bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | fixed |
-| [653](bugs/bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
-| [660](bugs/bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | fixed |
-| [661](bugs/bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
-| [662](bugs/bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | fixed |
-| [670](bugs/bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
-| [671](bugs/bug-671-a-cut-off-roster-is-taken.md) | The judge took a roster from the device's own log for a peer's | fixed, in the judge |
-| [680](bugs/bug-680-catching-up-beside-the-spare.md) | The judge wanted facts that a revocation in the spare had cut off | fixed, in the judge |
-| [681](bugs/bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
-| [682](bugs/bug-682-its-own-root-before-its-chain-is-stored.md) | The judge did not know a device's own root until its chain was stored | fixed, in the judge |
-| [683](bugs/bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
-| [684](bugs/bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
-| [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
-| [686](bugs/bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | fixed by the home |
-| [687](bugs/bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
-| [700](bugs/bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
-| [715](bugs/bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
-| [716](bugs/bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | fixed |
-| [717](bugs/bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed |
-| [718](bugs/bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | fixed |
-| [719](bugs/bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | fixed, but for removals by 0.1.0 |
-| [720](bugs/bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed |
-| [721](bugs/bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed; a subkey that is listed after a wipe is **open** |
-| [722](bugs/bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
-| [723](bugs/bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
-| [724](bugs/bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
-| [725](bugs/bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
-| [726](bugs/bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | ended by [one secret](one-secret.md) |
-| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | ended by [one secret](one-secret.md) |
-| [731](bugs/bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
-| [732](bugs/bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
-| [733](bugs/bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
-| [734](bugs/bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | fixed, but for a recorded answer |
-| [750](bugs/bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
-| [751](bugs/bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
-| [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
-| [753](bugs/bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | ended by [one secret](one-secret.md) |
-| [754](bugs/bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
-| [755](bugs/bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
-| [756](bugs/bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | ended by [one secret](one-secret.md) |
-| [757](bugs/bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
-| [758](bugs/bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
-| [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
-| [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
-| [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | partly fixed |
-| [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
-| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed by the home |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | partly fixed |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | partly fixed |
-| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
-| [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
-| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
-| [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |
-| [786](bugs/bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed |
-| [800](bugs/bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
-| [801](bugs/bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
-| [802](bugs/bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
-| [803](bugs/bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
-| [804](bugs/bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
-| [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | fixed by the home |
-| [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed |
-| [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | traced: one fixed by the home, one a fault of the judge |
-| [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | traced: the simulator's fault |
-| [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | traced: one fixed by the home, one a fault of the judge |
-| [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
-| [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
-| [840](bugs/bug-840-a-restore-without-birth-times.md) | Without times of birth, a backup that was put back in place trusted a revoked thief | fixed |
-| [870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) | A quiet revocation is not offered after the operator has handed it in | fixed |
-| [871](bugs/bug-871-a-kill-costs-a-catching-up.md) | A kill in maintenance makes a device with one disk catch up again | fixed |
-| [872](bugs/bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | fixed |
-| [873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md) | A revocation that an operator handed to a failing disk is never stored | limit A: the judge was wrong |
-| [874](bugs/bug-874-a-widened-doubt-outlasts-its-keys.md) | A device stays no witness for a team whose doubted keys are all revoked | fixed |
-| [875](bugs/bug-875-a-record-that-no-label-counts.md) | A device with one disk loses an acknowledged revocation and does not notice | fixed |
-| [876](bugs/bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) | A full disk keeps a snapshot's revocations out of the second copy | fixed |
-| [877](bugs/bug-877-a-caller-has-the-home-checked-again.md) | Every caller has all unstored revocations checked again | fixed |
-| [878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy, and a wipe takes it | fixed |
-| [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
-| [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
-| [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
-| [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
-| [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
-| [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
-| [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed |
-| [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | partly fixed |
-| [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | fixed |
-| [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
-| [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
-| [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
-| [1012](bugs/bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
-| [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
-| [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
-| [1015](bugs/bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | partly fixed |
-| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
-| [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
-| [1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | fixed |
-| [1019](bugs/bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |
-| [1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | fixed |
-| [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression. Fixed for a late copy |
-| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
-| [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
-| [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
-| [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
-| [1100](bugs/bug-1100-one-chain-speaks-for-another.md) | A handover waits for a key whose other sponsor was handed over | fixed |
-| [1101](bugs/bug-1101-a-held-chain-fills-the-disk.md) | A failed read beside a peer's chain passes for a full disk | fixed |
-| [1102](bugs/bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |
-| [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
-| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
-| [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
-| [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
-| [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed |
-| [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
-| [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
-| [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
-| [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | partly fixed |
-| [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
-| [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
-| [1260](bugs/bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
-| [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
-| [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
-| [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
-| [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
-| [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
-| [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
-| [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
-| [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | partly fixed |
-| [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
-| [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
-| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
-| [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
-| [1490](bugs/bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
-| [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
-| [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
-| [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
-| [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | fixed |
-| [1504](bugs/bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | fixed |
-| [1505](bugs/bug-1505-no-word-below-a-new-admin.md) | A partial caller gives no word below an admin that is new to it | fixed |
-| [1506](bugs/bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot does not give back its orphans | fixed |
-| [1507](partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |
-| [1508](bugs/bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open |
-| [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
-| [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |
-| [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | partly fixed |
-| [1523](bugs/bug-1523-the-fleet-view-makes-up-damage.md) | After a repair, each look at the fleet declared a sound store damaged | fixed |
-| [1540](bugs/bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
-| [1541](bugs/bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open |
-| [1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open |
-| [1543](bugs/bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open |
-| [1544](bugs/bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open |
-| [1545](bugs/bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
-| [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
-| [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
-| [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
-| [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | partly fixed |
-| [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
-| [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
-| [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
-| [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
-| [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
-| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
-| [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
-| [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | partly fixed |
-| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | fixed |
-| [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
-| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
-| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | fixed |
-| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
-| [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | partly fixed |
-| [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
-| [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | fixed |
-| [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | fixed |
-| [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | fixed |
-| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | fixed |
-| [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | fixed |
-| [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | fixed |
-| [2001](bugs/bug-2001-a-snapshot-shared-the-live-log.md) | Copying over a snapshot changed the live store | fixed |
-| [2002](bugs/bug-2002-a-read-only-snapshot-stopped-the-device.md) | Making a snapshot read-only stopped the device | fixed |
-| [2003](bugs/bug-2003-a-store-replaced-under-the-daemon.md) | A daemon whose store was replaced acknowledged into deleted files | fixed |
-| [2011](bugs/bug-2011-the-way-back-forgets-revocations.md) | The way back to 0.1.0 forgets revocations on a device with `never_restored` | fixed |
-| [2012](bugs/bug-2012-the-home-uses-up-the-room.md) | An upgrade with 25 MB free stops the answers | partly fixed |
-| [2013](bugs/bug-2013-a-consent-is-dated-1970.md) | `fleet` says that a team last signed 57 years ago | fixed |
-| [2014](bugs/bug-2014-compact-hides-a-removal.md) | After `compact`, a rescue put back a tablet that a revoked admin had dropped | fixed |
-| [2015](bugs/bug-2015-a-second-bundle-does-not-catch-up.md) | `import A B` does not catch up from B if A had a pending fact | fixed |
-| [2016](bugs/bug-2016-a-failed-snapshot-could-not-be-tried-again.md) | A snapshot that had failed could not be tried again | fixed |
-| [2021](bugs/bug-2021-a-wiped-app-gives-up-an-admins-key.md) | A wiped app that was handed over gave up a trusted key with no warning | fixed |
-| [2022](bugs/bug-2022-a-dropped-metered-call.md) | One dropped call on a metered link holds revocations back | fixed |
-| [2023](bugs/bug-2023-the-radio-names-an-unknown-enrollment.md) | The radio named an enrollment that the hearer lacked | fixed |
-| [2024](bugs/bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | fixed |
-| [2025](bugs/bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
-| [2026](bugs/bug-2026-no-bulletin-before-a-shutdown.md) | An app that shuts down right after a meeting signs no bulletin | fixed |
-| [2027](bugs/bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | partly fixed |
-| [2028](bugs/bug-2028-python-takes-a-string-for-a-list.md) | Python takes `keep="north"` as five scopes | fixed |
-| [2029](bugs/bug-2029-labels-break-the-schemas.md) | With `Prefer: labels`, some responses break their schemas | fixed |
-| [2030](bugs/bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | partly fixed |
-| [2031](bugs/bug-2031-android-stops-advertising.md) | An Android phone stops advertising after its first caller | fixed |
-| [2041](bugs/bug-2041-a-partial-admin-misses-a-new-key.md) | A partial admin who revoked a stolen tablet was told that it had no new key | fixed |
-| [2042](bugs/bug-2042-a-whole-bundle-hides-the-news.md) | A phone that had imported a whole bundle carried no new revocation | fixed |
-| [2043](bugs/bug-2043-a-subkey-in-two-scopes.md) | A subkey's revocation did not cross between two partial devices | fixed |
-| [2044](bugs/bug-2044-no-news-for-a-lent-member.md) | With `news_within`, a partial device named cures that could not work | fixed |
-| [2045](bugs/bug-2045-a-widened-device-cannot-be-provisioned.md) | A partial device could not be provisioned once a coordinator above it was revoked | fixed |
-| [2046](bugs/bug-2046-a-confirmed-peer-is-called-unconfirmed.md) | A confirmed peer that keeps less was called unconfirmed | fixed |
-| [2047](bugs/bug-2047-a-partial-successor-signs-too-much.md) | A partial successor signed a handover that whole devices had no room for | fixed |
-| [2048](bugs/bug-2048-vouching-to-the-first-release.md) | A phone vouched to release 0.1.0 for a scope that it does not keep | fixed |
-| [2051](bugs/bug-2051-a-briefing-without-orphans.md) | A briefed device trusted a revoked device | fixed |
-| [2061](bugs/bug-2061-a-flood-holds-up-later-facts.md) | A flood holds up what is signed while it crosses | fixed |
-| [2062](bugs/bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | partly fixed |
-| [2063](bugs/bug-2063-stale-in-a-long-meeting.md) | Two devices go stale in the middle of a working meeting | fixed |
-| [2064](bugs/bug-2064-cut-meetings-escape-the-budget.md) | A full disk takes a device out of the radio's budget | fixed |
-| [2065](bugs/bug-2065-absent-peers-hold-up-a-revocation.md) | Peers that have just left hold up a revocation | fixed |
-| [2066](bugs/bug-2066-no-bulletin-among-phones.md) | After a boot, a coordinator among partial phones signed no bulletin | fixed |
-| [2067](bugs/bug-2067-a-thief-takes-all-places.md) | A stolen admin keeps a phone from dialing its depot | fixed |
-| [2071](bugs/bug-2071-blank-seals.md) | A full disk leaves blank seals, and nothing writes them again | fixed |
-| [2073](bugs/bug-2073-a-full-disk-refuses-a-second-revocation.md) | A full disk refuses a second revocation of a key, with a false reason | fixed |
-| [2100](bugs/bug-2100-a-limit-on-file-size-killed-commands.md) | A limit on file size killed a command without a word | fixed |
-| [2101](bugs/bug-2101-answers-without-a-sector-that-is-back.md) | A device answered without a sector that could be read again | fixed |
-| [2102](bugs/bug-2102-provision-moved-a-linked-store.md) | `provision` moved a linked store off its volume | fixed |
-| [2103](bugs/bug-2103-provision-killed-before-its-settings.md) | A kill in `provision --keep` left a device that did not start | fixed |
-| [2104](bugs/bug-2104-a-small-compaction-was-refused.md) | `compact` of a tiny log failed with 15 MiB free | fixed |
-| [2150](bugs/bug-2150-copies-ate-the-reserve.md) | Copies of the store ate the disk's reserve, and the answers stopped | fixed |
-| [2151](bugs/bug-2151-a-power-cut-counted-as-damage.md) | A power cut in a shared write counted as damage | fixed |
-| [2152](bugs/bug-2152-a-dip-into-the-reserve-lasts.md) | A short dip into the reserve stops the answers for good | fixed |
-| [2200](bugs/bug-2200-the-awaited-list-is-not-written-again.md) | A failed write of the awaited list is never tried again | fixed |
-| [2250](bugs/bug-2250-the-guides-backup-drops-the-pointer.md) | The guide's backup drops the pointer | fixed |
-| [2251](bugs/bug-2251-an-old-pointer-replaces-a-newer-one.md) | An old pointer is renamed over a newer one | fixed |
-| [2252](bugs/bug-2252-a-damaged-pointer-stops-the-start.md) | A damaged pointer stops the start | fixed |
-| [2253](bugs/bug-2253-no-way-off-a-failing-volume.md) | A device cannot leave a failing volume | fixed |
-| [2254](bugs/bug-2254-a-full-disk-stops-a-start-that-moves-nothing.md) | A full disk stops a start that moves nothing | fixed |
-| [2255](bugs/bug-2255-the-way-back-to-0-2-0-fails.md) | The way back to 0.2.0 fails with `never_restored` | fixed |
-| [2260](bugs/bug-2260-a-restore-undoes-the-pointer.md) | A restore that overwrites puts the pointer back, and a thief is trusted | fixed |
-| [2261](bugs/bug-2261-a-failed-move-lifts-the-bar.md) | A failed move lets release 0.1.0 in | fixed |
-| [2262](bugs/bug-2262-an-export-eats-the-reserve.md) | An export eats the disk's reserve, and the answers stop | fixed |
-| [2300](bugs/bug-2300-one-call-at-a-time.md) | The Bumble example dials nobody during a long meeting | fixed |
-| [2301](bugs/bug-2301-callers-cut-each-other.md) | Callers beyond max_meetings cut each other before revocations cross | fixed |
-| [2302](bugs/bug-2302-a-dropping-link-stalls.md) | A transfer stalls on a link that drops every call | fixed |
-| [2303](bugs/bug-2303-silent-peers-hold-all-turns.md) | Paused peers hold all turns for dialing | fixed |
-| [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md) | A new enrollment waits behind its own sponsor's earlier ones | fixed |
-| [2350](bugs/bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
-| [2351](bugs/bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
-| [2352](bugs/bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | fixed |
-| [2353](bugs/bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | partly fixed |
-| [2354](bugs/bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open |
-| [2355](bugs/bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
-| [2400](bugs/bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | partly fixed |
-| [2401](bugs/bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
-| [2402](bugs/bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
-| [2403](bugs/bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
-| [2450](bugs/bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | fixed |
-| [2451](bugs/bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
-| [2452](bugs/bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | partly fixed |
-| [2453](bugs/bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | fixed |
-| [2454](bugs/bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open |
-| [2460](bugs/bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | fixed |
-| [2461](bugs/bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | fixed |
-| [2462](bugs/bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | fixed |
-| [2500](bugs/bug-2500-a-linked-key-stays-behind.md) | `join` and `key --passphrase` left the secret behind a linked `secret.key` | fixed |
-| [2501](bugs/bug-2501-a-bare-consent-is-not-reviewed.md) | The library's `enroll`, and the API's without a request, took a known or revoked key | fixed |
-| [2502](bugs/bug-2502-an-apps-paper-spares-earlier-keys.md) | An app's paper left the device's earlier keys trusted | fixed |
-| [2503](bugs/bug-2503-a-widened-store-is-declared-current.md) | `declare-current` made a widened store a witness for scopes that it had never seen | fixed |
-| [2504](bugs/bug-2504-a-damaged-store-is-declared-current.md) | `declare-current` makes a witness of a store that has noticed a loss | fixed |
-| [2550](bugs/bug-2550-a-rescue-undoes-its-own-admins-removal.md) | A rescue put back a revoked tablet that its own fallen admin had dropped | fixed |
-| [2551](bugs/bug-2551-erase-takes-the-present-secret.md) | `key --erase` erased the present secret | fixed |
-| [2552](bugs/bug-2552-a-staged-secret-outlasts-a-move.md) | A killed command's copy of a secret outlasted every move, once the key was linked | fixed |
-| [2553](bugs/bug-2553-erased-through-a-dangling-link.md) | `key --erase` called a secret erased whose volume was away | fixed |
-| [2554](bugs/bug-2554-a-json-preview-names-no-other-key.md) | `--json revoke --preview` named none of a device's other keys | fixed |
-| [2555](bugs/bug-2555-compact-hides-a-later-key.md) | After `compact`, an empty list of later keys is called complete | fixed |
-| [2556](bugs/bug-2556-a-lost-manifest-hides-a-widening.md) | A widened store that has lost its manifest can be declared current | fixed |
-| [2601](bugs/bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | fixed |
-| [2602](bugs/bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open |
-| [2603](bugs/bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open |
-| [2604](bugs/bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | partly fixed |
-| [2605](bugs/bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open |
-| [2606](bugs/bug-2606-seventeen-full-subtrees.md) | Seventeen full subtrees make every meeting `cut` | fixed |
-| [2607](bugs/bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | open |
-| [2608](bugs/bug-2608-a-fact-that-the-recorder-never-read.md) | The history checker fails a fact that its recorder never read | fixed |
-| [2650](bugs/bug-2650-no-key-had-two-sponsors.md) | The checkers gave no key two sponsors | fixed |
-| [2651](bugs/bug-2651-a-void-request-is-enrolled.md) | A void request is enrolled | fixed |
-| [2652](bugs/bug-2652-a-removed-member-is-allowed-again.md) | A removed member is allowed again, although nobody added him | open |
-| [2653](bugs/bug-2653-a-judge-knows-more-than-a-wiped-device.md) | The history checker demanded a reason that a wiped device cannot know | fixed |
-| [2700](bugs/bug-2700-the-console-starts-a-team-that-exists.md) | The console signs a first roster unasked, and shuts a team out | fixed |
-| [2701](bugs/bug-2701-a-removal-is-called-an-addition.md) | Settling a conflict, a removal is called an addition | fixed |
-| [2702](bugs/bug-2702-a-failed-preview-stops-a-guardian.md) | A guardian who lacks a key's enrollment cannot agree in the console | fixed |
-| [2703](bugs/bug-2703-a-phones-link-outlives-the-next.md) | A phone's console outlives the next link | fixed |
-| [2704](bugs/bug-2704-the-console-revokes-an-unshown-subkey.md) | The console's rescue revokes a subkey that it never showed | fixed |
-| [2705](bugs/bug-2705-the-console-on-a-partial-device.md) | The console says false things of scopes that are not kept | fixed |
-| [2706](bugs/bug-2706-a-search-hides-that-there-is-more.md) | The search for a stolen device lists 20 of 25 in silence | fixed |
-| [2707](bugs/bug-2707-the-console-knows-one-scope-of-two.md) | An admin of two teams can use the console for only one | fixed |
-| [2708](bugs/bug-2708-six-tabs-stop-the-console.md) | Six tabs stop the console, which blames the daemon | fixed |
-| [2709](bugs/bug-2709-the-console-claims-every-answer.md) | With `news_within`, the console says that it answers every question | fixed |
-| [2710](bugs/bug-2710-a-listener-cannot-open-again.md) | A listener that shuts its device down cannot open it again | fixed |
-| [2711](bugs/bug-2711-a-second-ticket-is-passed-over.md) | A second ticket that has lost its prefix is passed over | fixed |
-| [2712](bugs/bug-2712-a-misspelt-column.md) | `enroll-all` signs its rows without a misspelt column | fixed |
-| [2713](bugs/bug-2713-a-repeated-enroll-undoes-a-removal.md) | `enroll --team --yes`, run again, puts a removed member back | fixed |
-| [2714](bugs/bug-2714-inverted-codes-are-not-read.md) | An inverted or transparent QR code is not read | fixed |
-| [2715](bugs/bug-2715-one-of-several-codes.md) | Of several QR codes in a picture, one is taken in silence | fixed |
-| [2720](bugs/bug-2720-a-large-photo-is-too-much.md) | A photo of 64 million pixels is too much for the reader | fixed |
-| [2721](bugs/bug-2721-transparent-dark-squares.md) | A code whose dark squares are transparent is not read | fixed |
-| [2722](bugs/bug-2722-a-heading-of-several-words.md) | `enroll-all` passes over a column called "Team name" | fixed |
-| [2723](bugs/bug-2723-a-second-ticket-behind-many-keys.md) | A second ticket is still passed over behind 16 keys | fixed |
-| [2724](bugs/bug-2724-a-rescue-with-many-subkeys.md) | The console cannot rescue a device with 2,000 subkeys | fixed |
-| [2725](bugs/bug-2725-a-grey-code-on-grey.md) | The console does not read a transparent code in a middle shade | fixed |
-| [2751](bugs/bug-2751-a-late-copy-undoes-a-lower-removal.md) | `handover recover` undid a removal that its device held | fixed |
-| [2752](bugs/bug-2752-a-code-signs-a-key-left-out.md) | `--seen CODE` signed the key that the dry run had left out | fixed |
-| [2753](bugs/bug-2753-second-guardians-cannot-revoke.md) | The guardians under a second sponsor could not revoke | fixed |
-| [2754](bugs/bug-2754-a-late-copy-makes-a-conflict.md) | `handover recover` made a conflict that let in a member whom both admins had removed | fixed |
-| [2755](bugs/bug-2755-a-handover-shuts-a-subkey-out.md) | "costs nothing", and the revocation shut a subkey out of its team | fixed |
-| [2756](bugs/bug-2756-a-daemon-outlives-its-agent.md) | A daemon could not revoke once its ssh-agent had restarted | partly fixed |
-| [2757](bugs/bug-2757-a-move-ends-a-daemon-with-an-agent.md) | `join` ended a daemon that took its encrypted key from ssh-agent | fixed |
-| [2758](bugs/bug-2758-an-agent-cannot-open-a-welcome.md) | With a key in ssh-agent, `accept` dropped the members' secret in silence | partly fixed |
-| [2759](bugs/bug-2759-a-partial-device-asks-for-a-given-consent.md) | A partial device asked for a consent that was given and accepted | fixed |
-| [2770](bugs/bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | fixed |
-| [2771](bugs/bug-2771-a-handover-waits-for-the-leavers-subkey.md) | `handover status` waited for ever for the leaver's own subkey | fixed |
-| [2772](bugs/bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | partly fixed |
-| [2773](bugs/bug-2773-a-stale-partial-device-still-blames.md) | A partial device that was also stale still asked for a given consent | fixed |
-| [2774](bugs/bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | fixed |
-| [2775](bugs/bug-2775-a-subkey-is-sent-for-the-secret.md) | `accept` told every subkey to fetch the members' secret | fixed |
-| [2776](bugs/bug-2776-a-late-copy-drops-the-successors-member.md) | `handover recover` shuts out a member whom the successor has added | fixed |
-| [2777](bugs/bug-2777-two-late-copies-undo-a-removal.md) | Two admins who recover at once undo a removal that both hold | fixed |
-| [2780](bugs/bug-2780-an-earlier-addition-answers-a-removal.md) | `handover recover` lets a colleague's earlier addition undo a removal | fixed |
-| [2781](bugs/bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
-| [2782](bugs/bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
-| [2783](bugs/bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
-| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | partly fixed |
-| [3050](bugs/bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
-| [3051](bugs/bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
-| [3052](bugs/bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
-| [3053](bugs/bug-3053-a-failed-join-asks-to-erase-its-key.md) | After a full disk, the second `join` asks to erase a key that nobody has seen | fixed |
-| [3054](bugs/bug-3054-an-unreadable-note-counts-as-none.md) | An unreadable note of a device's past counts as none | fixed |
-| [3055](bugs/bug-3055-a-killed-provision-brings-a-key-back.md) | An app that is killed in `provision` brings a stolen key back | fixed |
-| [3056](bugs/bug-3056-a-locked-key-store-costs-the-note.md) | A start with a locked key store ends an app's answers | fixed |
-| [3057](bugs/bug-3057-a-partial-provision-drops-an-orphan.md) | A partial device's `provision` drops a device's revocation | fixed |
-| [3100](bugs/bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | open |
-| [3101](bugs/bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | partly fixed |
-| [3150](bugs/bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
-| [3151](bugs/bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | partly fixed |
-| [3152](bugs/bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | fixed |
-| [3200](bugs/bug-3200-a-second-join-erases-a-guardians-key.md) | A second `join` erased a guardian's key with no question | fixed |
-| [3201](bugs/bug-3201-except-is-ignored.md) | `handover accept --except` passed over a key further down | fixed |
-| [3202](bugs/bug-3202-the-console-settles-without-the-lower-lists.md) | Settling a conflict, the console ticked a removed member as being on every list | fixed |
-| [3203](bugs/bug-3203-lists-hide-what-a-device-lacks.md) | Lists and views did not say that their device lacks facts | fixed |
-| [3250](bugs/bug-3250-a-restart-into-bad-settings.md) | `join` ended the daemon if its settings had got a mistake | fixed |
-| [3270](bugs/bug-3270-old-revocations-push-news-off-the-radio.md) | In an old network, the radio never sent most of a team's new revocations | fixed |
-| [3271](bugs/bug-3271-the-radio-is-silent-without-the-enrollment.md) | A radio did not send a revocation whose enrollment it lacked | fixed |
-| [3272](bugs/bug-3272-called-while-dialing.md) | A Bluetooth app that was called while it dialed never dialed again | fixed |
-| [3273](bugs/bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | partly fixed |
-| [3275](bugs/bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open |
-| [3300](bugs/bug-3300-a-restored-folder-starts-without-its-card.md) | A folder that is restored from nothing starts without its card | fixed |
-| [3301](bugs/bug-3301-a-whole-copy-is-called-missing.md) | A device does not start, and calls its whole second copy missing | fixed |
-| [3302](bugs/bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | partly fixed |
-| [3303](bugs/bug-3303-two-homes-keep-a-larger-reserve.md) | A short dip into the reserve can still last | fixed |
-| [3304](bugs/bug-3304-a-used-half-store-is-discarded.md) | A half store that release 0.2.0 has used is discarded | fixed |
-| [3305](bugs/bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | fixed |
-| [3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
-| [3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
-| [3340](bugs/bug-3340-confirmed-by-witnesses-without-room.md) | Wiped devices were confirmed by witnesses that had no room for their revocations | fixed |
-| [3360](bugs/bug-3360-fetched-revocations-take-the-carriers-share.md) | Old revocations that a device fetched left no room for new ones | fixed |
-| [3361](bugs/bug-3361-notices-take-every-short-meeting.md) | A partial device's notices took every short meeting | fixed |
-| [3362](bugs/bug-3362-puppets-push-out-the-oldest.md) | After a wipe, a thief's puppets pushed the oldest revocations out of the offer | fixed |
-| [3380](bugs/bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
-| [3381](bugs/bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
-| [3382](bugs/bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
-| [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | partly fixed |
-| [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | partly fixed |
-| [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
-| [3400](bugs/bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
-| [3401](bugs/bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
-| [3402](bugs/bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | fixed |
-| [3403](bugs/bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
-| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | partly fixed |
-| [3421](bugs/bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
-| [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
-| [3423](bugs/bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
-| [3440](bugs/bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
-| [3441](bugs/bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
-| [3442](bugs/bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | partly fixed |
-| [3443](bugs/bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
-| [3460](bugs/bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | fixed |
-| [4000](bugs/bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open |
-| [4001](bugs/bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open |
-| [4050](bugs/bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
-| [4051](bugs/bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | fixed |
-| [4100](bugs/bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | partly fixed |
-| [4101](bugs/bug-4101-a-long-search-ends-a-briefing.md) | Many rosters ended a new device's briefing | fixed |
-| [4102](bugs/bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | partly fixed |
-| [4150](bugs/bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | partly fixed |
-| [4200](bugs/bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | partly fixed |
-| [4201](bugs/bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | open |
-| [4202](bugs/bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | partly fixed |
-| [4250](bugs/bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |
-| [4251](bugs/bug-4251-a-removal-hits-the-old-key.md) | `roster remove` by nickname took off only a rescued device's old key | fixed |
-| [4252](bugs/bug-4252-a-fallen-key-becomes-a-guardian.md) | A revoked or cut-off key was taken as a guardian | fixed |
-| [4253](bugs/bug-4253-the-way-back-from-a-total-loss.md) | The guide's way back from a total loss left most branches refusing | fixed |
-| [4254](bugs/bug-4254-a-raise-misses-the-deputys-chain.md) | `allowance raise` did not say that a standing deputy must raise too | fixed |
-| [4255](bugs/bug-4255-a-failed-enroll-has-enrolled.md) | `enroll --team` with another admin's team failed, but had enrolled the key | fixed |
-| [4256](bugs/bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | partly fixed |
-| [4257](bugs/bug-4257-an-apps-code-lacks-the-earlier-key.md) | An app's QR code left out a stolen tablet's earlier key | fixed |
-| [4258](bugs/bug-4258-an-apps-request-passes-for-a-newcomers.md) | An app's request for a second sponsor passed for a newcomer's | fixed |
-| [4259](bugs/bug-4259-revoked-while-the-key-store-waits.md) | A revoked tablet was rescued if its revocation came while the key store waited | fixed |
-| [4260](bugs/bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | partly fixed |
-| [4261](bugs/bug-4261-an-orphan-dials-nobody.md) | A revocation that came before its enrollment dialed nobody | fixed |
-| [4262](bugs/bug-4262-the-consoles-codes-leave-some-out.md) | "Show them all as a QR code" left out revocations | fixed |
-| [4263](bugs/bug-4263-a-moved-app-is-deaf.md) | An app that had moved could not read datagrams until it met its sponsor | fixed |
-| [4264](bugs/bug-4264-an-apps-events-have-no-cursor.md) | An app that resumed its events skipped some | fixed |
-| [4265](bugs/bug-4265-a-screenshot-of-the-console-is-not-read.md) | Half the screenshots of the console's code for three revocations could not be read | fixed |
-| [4266](bugs/bug-4266-a-damaged-console-takes-no-code.md) | The console of a damaged device offered no way to scan a revocation | fixed |
-| [4267](bugs/bug-4267-shut-down-does-not-wait-for-calls.md) | `open` just after `shut_down` can find the folder in use | open |
-| [4268](bugs/bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
-| [4269](bugs/bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
-| [4300](bugs/bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | partly fixed |
-| [4301](bugs/bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
-| [4302](bugs/bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | fixed |
-| [4303](bugs/bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
-| [4304](bugs/bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
-| [4305](bugs/bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
-| [4350](bugs/bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | partly fixed |
-| [4351](bugs/bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
-| [4352](bugs/bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | fixed |
-| [4353](bugs/bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | fixed |
-| [4370](bugs/bug-4370-a-dead-enrollment-keeps-a-revocation-quiet.md) | A cut-off enrollment keeps a revocation from being passed on | fixed |
-| [4371](bugs/bug-4371-a-session-calls-a-revoked-peer-admitted.md) | A session calls a revoked peer admitted | fixed |
-| [4372](bugs/bug-4372-a-long-survey-is-given-up.md) | A device that holds few facts gives up on its peer's long survey | open |
-| [4373](bugs/bug-4373-five-mistakes-of-the-simulator.md) | The simulator blames five sound devices | fixed |
-| [4400](bugs/bug-4400-a-restart-forgets-the-keys-called-revoked.md) | A restart gave the yes back to keys that their admin had called revoked | fixed |
-| [4401](bugs/bug-4401-a-silent-link-keeps-the-yes.md) | Keys that their admin had called revoked got a yes until a silent link timed out | fixed |
-| [4402](bugs/bug-4402-a-witness-lacks-a-second-list.md) | A witness vouched for a roster that it knew to be double-signed | fixed |
-| [4420](bugs/bug-4420-a-partial-device-denies-a-members-subkey.md) | A partial device denied a listed member's subkey | fixed |
-| [4421](bugs/bug-4421-a-whole-device-denies-a-members-subkey.md) | A whole device denies a listed member's subkey | open |
-| [4440](bugs/bug-4440-names-that-no-label-asks-for.md) | Nothing asked for the names behind a label | fixed |
-| [4441](bugs/bug-4441-a-record-added-again-hides-a-loss.md) | A stored record that was added again made up for a lost one | fixed |
-| [4442](bugs/bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved does not start | fixed |
-| [4460](bugs/bug-4460-a-lost-config-and-a-missing-card.md) | A device with a lost config began an empty second copy where its card had been | fixed |
-| [4461](bugs/bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | fixed |
-| [4480](bugs/bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | partly fixed |
-| [4481](bugs/bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | fixed |
-| [4500](bugs/bug-4500-backup-of-half-a-store.md) | The simulator takes a backup of half a store for acknowledged | fixed |
-| [4501](bugs/bug-4501-only-the-name-of-a-notice.md) | A full disk keeps only the name of a notice, although the home has room | fixed |
-| [4502](bugs/bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needs its operator after harm to one disk | fixed |
-| [4503](bugs/bug-4503-meeting-stopped-by-a-cap.md) | A meeting that a cap stops leaves an unrelated enrollment behind | fixed |
-| [4504](bugs/bug-4504-answer-ends-as-unconfirmed.md) | A meeting with a further witness ends an answer | fixed |
-| [4520](bugs/bug-4520-the-status-hides-two-refusals.md) | The status hid two kinds of refusal | fixed |
-| [4521](bugs/bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | fixed |
-| [4522](bugs/bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | fixed |
-| [4523](bugs/bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | fixed |
-| [4524](bugs/bug-4524-one-violation-after-a-machine-rejoined.md) | The lab saw one violation on a machine that had rejoined | fixed |
-| [5000](bugs/bug-5000-partial-peers-end-a-rumor.md) | Partial peers of another scope ended a rumor | fixed |
-| [5001](bugs/bug-5001-anothers-fact-hides-an-own-decision.md) | Another's revocation hid a device's own from its schedule | fixed |
-| [5002](bugs/bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | partly fixed |
-| [5003](bugs/bug-5003-a-wider-keep-on-a-full-disk.md) | A device with a wider `keep` did not start on a full disk | fixed |
-| [5050](bugs/bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | partly fixed |
-| [5051](bugs/bug-5051-the-consoles-code-drops-earlier-keys.md) | The console's code for one tablet dropped its oldest keys | fixed |
-| [5052](bugs/bug-5052-the-console-calls-a-consent-a-revocation.md) | The console called a handover's consent a revocation | fixed |
-| [5053](bugs/bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | partly fixed |
-| [5054](bugs/bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | partly fixed |
-| [5055](bugs/bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | partly fixed |
-| [5100](bugs/bug-5100-a-key-guards-its-own-successor.md) | The key that a request gave up was taken as its guardian | fixed |
-| [5101](bugs/bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
-| [5102](bugs/bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
-| [5103](bugs/bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
-| [5104](bugs/bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | partly fixed |
-| [5105](bugs/bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
-| [5260](bugs/bug-5260-a-remnant-after-a-failed-read.md) | The judge took a remnant for a lost fact | fixed |
-| [5261](bugs/bug-5261-doubted-keys-are-read-at-every-step.md) | A meeting looked up the doubted keys at every step | fixed |
-| [5262](bugs/bug-5262-the-status-misses-a-team-below-a-lacked-admin.md) | The status can miss a refusal below an admin that a witness lacks | fixed |
-| [5263](bugs/bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | open |
-| [5290](bugs/bug-5290-a-bound-that-left-no-gap.md) | A list of replaced keys was called complete after it had stopped at a bound | fixed |
-| [5291](bugs/bug-5291-a-true-warning-failed-a-test.md) | Seed 7 of `test_every_reading.py` failed on a true reply | fixed |
-| [5320](bugs/bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | partly fixed |
-| [5370](bugs/bug-5370-an-older-peer-may-ask-sixteen-questions.md) | A peer without feature bit 7 could have 16 questions open | fixed |
-| [5400](bugs/bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
-| [5401](bugs/bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
-| [5402](bugs/bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
-| [5403](bugs/bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | open |
-| [5420](bugs/bug-5420-a-second-burst-undid-the-first-take-up.md) | A second burst of late facts left the first one's subtree unsettled at the caller | fixed |
-| [5440](bugs/bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open |
-| [5460](bugs/bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
-| [5461](bugs/bug-5461-the-judge-of-a-fallen-guardian.md) | The checker would have failed a true refusal of a guardian on a full disk | fixed |
-| [5480](bugs/bug-5480-a-thief-stalls-exports.md) | A thief's made-up earlier keys stalled exports | fixed |
-| [5500](bugs/bug-5500-a-repair-kept-unsynced-records.md) | A repair kept records that it had not synced | fixed |
-| [5501](bugs/bug-5501-a-torn-commit-in-an-old-store.md) | An old store's first commit passed for damage if it was torn | fixed |
-| [5502](bugs/bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | open |
-| [5503](bugs/bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | open |
-| [5504](bugs/bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open |
-| [5520](bugs/bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open |
-| [5540](bugs/bug-5540-pieces-make-a-span-overdue.md) | The pieces of a thief's huge fact made honest facts overdue | fixed |
-| [5541](bugs/bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | open |
+[The changes up to release 0.1.0](changes-up-to-0.1.0.md) are kept here too.

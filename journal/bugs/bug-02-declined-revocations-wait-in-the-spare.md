@@ -139,7 +139,7 @@ On the library, in 600 histories with failing writes and power losses, a key tha
 
 ## With the home
 
-The home keeps whole revocations, and then names. What is left is an unknown key beyond an eighth of the room for names, which is limit D. See [the home](../home.md).
+The home keeps whole revocations, and then names. What is left is an unknown key beyond an eighth of the room for names, which is limit D. See [the home](../decisions/home.md).
 
 ## Past the room for names
 

@@ -83,7 +83,7 @@ By reading, it found no honest set-up that refuses for good: the wait ends one p
 
 ## With the home
 
-A full disk now takes the revocation, and one that comes with a full subtree's enrollment is stored as quiet. The bounds that are left are limit D. See [the home](../home.md).
+A full disk now takes the revocation, and one that comes with a full subtree's enrollment is stored as quiet. The bounds that are left are limit D. See [the home](../decisions/home.md).
 
 ## Why the wait still ends by time
 

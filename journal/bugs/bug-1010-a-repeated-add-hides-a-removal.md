@@ -1,6 +1,6 @@
 # Bug 1010: a repeated `roster add` hid another admin's removal
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1011: `roster sign` with an old list undid a removal unflagged
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1013: `rescue --yes` erased the key of an admin who had been handed over
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes. It was never released.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed
 

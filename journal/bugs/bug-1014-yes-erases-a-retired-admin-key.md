@@ -1,6 +1,6 @@
 # Bug 1014: `key --erase --yes` erased a trusted admin's secret
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes. It was never released.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed
 

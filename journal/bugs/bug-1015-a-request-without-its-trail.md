@@ -1,6 +1,6 @@
 # Bug 1015: a request without its trail hides the earlier key
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed
 

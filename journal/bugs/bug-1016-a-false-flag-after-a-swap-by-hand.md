@@ -1,6 +1,6 @@
 # Bug 1016: a swap by hand raises a false flag at the next move
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes. It was never released.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1017: the API enrolls the request of a revoked key
 
-**Found by:** [an independent check](../check-of-the-tools.md), on real processes.
+**Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed
 

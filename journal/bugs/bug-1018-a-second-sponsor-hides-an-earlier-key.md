@@ -1,6 +1,6 @@
 # Bug 1018: a second sponsor hides an earlier key
 
-**Found by:** [the stories](../one-secret.md#the-stories), at seed 9110018.
+**Found by:** [the stories](../decisions/one-secret.md#the-stories), at seed 9110018.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1019: a handover waits for a key that has nothing to follow
 
-**Found by:** [the stories](../one-secret.md#the-stories), at seed 9110004.
+**Found by:** [the stories](../decisions/one-secret.md#the-stories), at seed 9110004.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1020: a repeated addition is undone with no flag
 
-**Found by:** [the stories](../one-secret.md#the-stories), at seeds 9103025 and 9106005.
+**Found by:** [the stories](../decisions/one-secret.md#the-stories), at seeds 9103025 and 9106005.
 
 ## How it showed
 

@@ -7,7 +7,7 @@
 2. A leaver removes a member under 0.1.0, and is revoked before the team's admin has followed the handover. That admin's late copy lists the member, who is allowed again. 0.1.0 left those rosters out. The plan lists the member, but does not say that anybody dropped him.
 
 ## Cause
-Both now rest on [edits](../roster-edits.md), and 0.1.0 signs none. The journal said so. But some twenty tests were given an edit beside each removal, and none kept the facts that every existing store holds. So the second case had no test, and the first only one for the narrower bug 31.
+Both now rest on [edits](../decisions/roster-edits.md), and 0.1.0 signs none. The journal said so. But some twenty tests were given an edit beside each removal, and none kept the facts that every existing store holds. So the second case had no test, and the first only one for the narrower bug 31.
 
 ## Fix
 The first case has none. It would be the guess from the lists that was deleted for breeding bugs.

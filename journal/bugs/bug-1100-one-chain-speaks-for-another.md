@@ -1,6 +1,6 @@
 # Bug 1100: a handover waits for a key whose other sponsor was handed over
 
-**Found by:** [the stories](../one-secret.md#the-stories), as "never follows". Seed 9205010 failed again in four of six runs, and 9209049 in one of six.
+**Found by:** [the stories](../decisions/one-secret.md#the-stories), as "never follows". Seed 9205010 failed again in four of six runs, and 9209049 in one of six.
 
 ## How it showed
 An admin lay below a leaver by two chains: directly, and through a second sponsor of another team. Only that sponsor was handed over. `handover status` said that the admin had yet to meet a device and sign again, which she never did: the new chain's scope does not take her facts.

@@ -1,6 +1,6 @@
 # Bug 1150: four gaps in the first pipeline
 
-All came with [the receiving pipeline](../receiving-pipeline.md), and none was released.
+All came with [the receiving pipeline](../decisions/receiving-pipeline.md), and none was released.
 
 | what went wrong | how it was found | the fix | its test |
 | --- | --- | --- | --- |

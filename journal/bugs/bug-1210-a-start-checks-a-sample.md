@@ -4,7 +4,7 @@ Fixed. It was never released.
 
 ## What happened
 
-To read less, [a start](../starts-and-questions.md) checked one random MiB of the second copy, and the rest after ten minutes. At 3 million facts the file has 60.
+To read less, [a start](../decisions/starts-and-questions.md) checked one random MiB of the second copy, and the rest after ten minutes. At 3 million facts the file has 60.
 So a flipped bit, a restart and a wipe lost a revocation, where 0.1.0 kept it. An app that never runs for ten minutes needed 60 starts on average to find the bit.
 
 The simulator found it with pieces of 1 KiB (seeds 5448 and 912000504). Its pieces were then given the usual size, which none of its copies reaches. That hid the fault from it, and left it in every real store.

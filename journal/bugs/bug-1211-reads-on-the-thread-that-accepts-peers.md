@@ -4,7 +4,7 @@ Fixed. It was never released.
 
 ## What happened
 
-The daemon gives a cached verdict [on the API's own thread](../starts-and-questions.md#caches), which also accepts peers. A list of conditions said when a verdict needs no read.
+The daemon gives a cached verdict [on the API's own thread](../decisions/starts-and-questions.md#caches), which also accepts peers. A list of conditions said when a verdict needs no read.
 It asked about the key and the team. It left out the witness, the device's own key, awaited facts, and the search for suspects after a boot.
 With a witness whose admin had enrolled it 200 times, the list said yes, and each question then took 412 steps in the index and 6 reads of the disk. With a root it took 4 steps.
 So a slow disk could hold up every caller. A release of pending facts that began just after the test would have run on that thread too.

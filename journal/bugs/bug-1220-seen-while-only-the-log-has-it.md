@@ -1,6 +1,6 @@
 # Bug 1220: a revocation is listed while only the log has it
 
-**Found by** [an independent check](../durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
+**Found by** [an independent check](../checks/durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## What happened
 

@@ -1,12 +1,12 @@
 # Bug 1222: a snapshot's revocations are in the log alone if the second disk is full
 
-**Found by** [an independent check](../durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
+**Found by** [an independent check](../checks/durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 A device is provisioned while its second copy has no room. That succeeds, and the device lists the snapshot's revocations. If the log is lost before there is room, they are gone. It must then catch up, and a witness that has not heard gives a yes.
 
 ## What is fixed
 
-The library's `provision` from outside used to put them in the home, or their names. [The bulk path](../bulk-path.md) dropped that to save 2.5 µs a fact and 5 MB. It now leaves the home out only where the platform has no second disk.
+The library's `provision` from outside used to put them in the home, or their names. [The bulk path](../decisions/bulk-path.md) dropped that to save 2.5 µs a fact and 5 MB. It now leaves the home out only where the platform has no second disk.
 So an app pays that again. It was not measured anew.
 
 ## What stayed open at first

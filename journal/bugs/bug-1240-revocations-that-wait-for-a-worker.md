@@ -1,6 +1,6 @@
 # Bug 1240: revocations that waited for a worker were dropped
 
-[An independent check](../meeting-speed-checked.md) found both cases. They came with [the receiving pipeline](../receiving-pipeline.md), and neither was released.
+[An independent check](../checks/meeting-speed-checked.md) found both cases. They came with [the receiving pipeline](../decisions/receiving-pipeline.md), and neither was released.
 Nothing had been acknowledged. But the revocation had arrived, and the device went on saying yes on its earlier agreements.
 
 | what went wrong | the fix | its test |

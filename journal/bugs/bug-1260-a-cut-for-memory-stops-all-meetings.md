@@ -1,10 +1,10 @@
 # Bug 1260: in a crowd, a cut for memory stops all meetings, or drops an announcement
 
-Fixed. Both faults came with [the receiving pipeline](../receiving-pipeline.md), and neither was released.
+Fixed. Both faults came with [the receiving pipeline](../decisions/receiving-pipeline.md), and neither was released.
 
 ## What happened
 
-200 carriers called one depot, whose meetings then hold about all of their 16 MiB. We saw each fault once in four runs, after [openings had become faster](../waiting-for-turns.md), and in none of four before.
+200 carriers called one depot, whose meetings then hold about all of their 16 MiB. We saw each fault once in four runs, after [openings had become faster](../decisions/waiting-for-turns.md), and in none of four before.
 The causes were read from the traces and the code: we took no stack of the stopped process.
 
 - **No link was served again,** while workers finished and the API answered. A meeting that cuts another waits for that one's lock, often during its own turn.

@@ -7,7 +7,7 @@ Fixed. Release 0.1.0 has it.
 The leader queues up to 1,024 spans, and beyond that the busiest subtree loses one "until the next sweep". But a sweep was due only if the last had changed something.
 If the spans that stayed were all given up or left out, nothing had, and the meeting ended without the dropped ones. Nothing made the next meeting drop others.
 
-With [a queue of 1 to 4](../small-caps.md#every-cap), seed 1100 ended with a device that **still trusted a key whose revocation its peer held**, after a meeting that ran to its end. That breaks line 9.
+With [a queue of 1 to 4](../decisions/small-caps.md#every-cap), seed 1100 ended with a device that **still trusted a key whose revocation its peer held**, after a meeting that ran to its end. That breaks line 9.
 In seed 944 a root's enrollment stayed behind. Both meetings were reported as cut, and no wrong yes was seen. It was not reproduced with a queue of 1,024.
 
 ## The fix

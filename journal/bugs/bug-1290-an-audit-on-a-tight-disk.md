@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The audit's test of memory was moved to a real folder with room, when [the audit began to sort on disk](../whole-store-jobs.md#audit). Before that, its bound of 60 bytes a fact held on any disk.
+The audit's test of memory was moved to a real folder with room, when [the audit began to sort on disk](../decisions/whole-store-jobs.md#audit). Before that, its bound of 60 bytes a fact held on any disk.
 With no room the audit now takes 122. The real program, at 250,000 facts, peaked at 46 MiB with 200 MiB free, and at 65 MiB with 20 MiB free. Its answer was right.
 
 ## Cause

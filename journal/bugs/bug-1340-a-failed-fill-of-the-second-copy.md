@@ -18,7 +18,7 @@ For those the fill was the only way into a second file, and it was allowed to fa
 
 When a fill fails, the copy is compared with the index, and the home gets what it lacks (`second_copy/uncopied.rs`): whole revocations while under a sixteenth of its room is used, then names, and then the note that raises the alarm if the store is lost.
 At a start that comes before anything is shown. If the store cannot be read for it, the device gives a disk error until it can, or until the sector is set aside. Only the records that the copy lacks are read.
-A copy that is lost while the device runs gets the same once the hourly check has found that. This ends one half of [what a full disk adds to bug 69](../home-check.md).
+A copy that is lost while the device runs gets the same once the hourly check has found that. This ends one half of [what a full disk adds to bug 69](../checks/home-check.md).
 
 | option | why not |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Bug 1341: a doubted key needs a person if no peer holds its revocation
 
-**Found by** the simulator: [four seeds](../failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
+**Found by** the simulator: [four seeds](../checks/failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
 
 ## What happens
 
@@ -32,7 +32,7 @@ So line 10 can be kept only by trusting a stolen key, and we would rather break 
 
 ## Two histories
 
-[An independent check](../check-of-the-last-fixes.md#bug-1341-is-no-limit) found that this shows a choice, and no limit. A phone trusts the keys K1 to Kn, and its disk is full. A carrier shows it a valid revocation of each, which is more than it has room for. It keeps only the name of Kn, and acknowledges nothing.
+[An independent check](../checks/check-of-the-last-fixes.md#bug-1341-is-no-limit) found that this shows a choice, and no limit. A phone trusts the keys K1 to Kn, and its disk is full. A carrier shows it a valid revocation of each, which is more than it has room for. It keeps only the name of Kn, and acknowledges nothing.
 The faults then stop, and the phone keeps meeting honest peers that have never heard of it.
 
 1. The carrier was wiped, and had the only copy. No device will ever hold that revocation, so line 10 demands that the phone answer about Kn by some time T. By line 2 its answer is its peers': yes.

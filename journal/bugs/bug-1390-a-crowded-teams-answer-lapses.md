@@ -8,5 +8,5 @@ The refusal comes from `any_enrolled_since`, which gives up after `Caps::status_
 The seed has both caps at 4 or less. With `status_records` at its usual 4,096, and all else the same, it passes.
 
 With the usual caps it takes a thief who gives one team over 256 admins and 256 conflicts, and then 4,096 facts with no complete meeting. Only that team is refused, until the next complete meeting.
-So either the judge must learn of this cap, or the search must use the index, and skip the records that enroll nobody. The judge [now knows the cap](../failing-seeds.md#where-the-judge-was-wrong), since such a thief can silence that team anyway (limit E).
+So either the judge must learn of this cap, or the search must use the index, and skip the records that enroll nobody. The judge [now knows the cap](../checks/failing-seeds.md#where-the-judge-was-wrong), since such a thief can silence that team anyway (limit E).
 The seed's test has lost its mark, and is now `a_refusal_about_a_team_with_many_conflicts_has_a_cause`.

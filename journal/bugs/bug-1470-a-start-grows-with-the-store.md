@@ -2,7 +2,7 @@
 
 **Open.** No answer is wrong, and nothing is lost.
 
-A start was to cost the same at 10 and at 30 million facts, within 30%. [The first run at those sizes](../cost-of-a-meeting.md#ten-and-thirty-million-facts) shows that it does not.
+A start was to cost the same at 10 and at 30 million facts, within 30%. [The first run at those sizes](../decisions/cost-of-a-meeting.md#ten-and-thirty-million-facts) shows that it does not.
 
 | million facts | 3 | 10 | 30 |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Bug 1502: what a partial device keeps does not fit in an agreement, or in the note at rest
 
-**Found by:** [an independent check](../partial-check.md), on real daemons.
+**Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 A whole device's usual agreement is one span. A partial device's has two for each kept subtree, and a team has one of those for each device that was enrolled from above it.
 

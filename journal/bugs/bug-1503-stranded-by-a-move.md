@@ -1,6 +1,6 @@
 # Bug 1503: a move strands a partial device's revocation of its own subkey
 
-**Found by:** [an independent check](../partial-check.md), on real daemons.
+**Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 A phone has the scope `north` and keeps `north/a`, so its subkeys are kept only because they are its own. It revokes one, and takes a new key before it has met a device that keeps `north`.
 The old key's subtree is then no longer kept. The revocation is a mark there, and so no orphan, and no meeting passes it on. Others trust the subkey until the old key is revoked, or `keep` is widened to its scope.
@@ -16,4 +16,4 @@ For the same reason `provision` leaves that subtree out, even of the device's ow
 
 The test is `test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move`.
 
-**Fixed:** [a device's own subtree is no longer kept for being its own](../own-scope.md), and it signs only in a scope that it keeps.
+**Fixed:** [a device's own subtree is no longer kept for being its own](../decisions/own-scope.md), and it signs only in a scope that it keeps.

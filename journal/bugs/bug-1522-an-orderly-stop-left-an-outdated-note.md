@@ -9,7 +9,7 @@ The daemon and the bindings now try once more as they stop. The test is `an_orde
 
 **Partly fixed.** With strace failing every change of a file, a daemon gave no yes for the thief, was killed, and then said yes. So it did after a stop before the disks were mended.
 
-[The argument that this is forced](../news-checked.md#the-note-that-no-disk-lets-go) looked only at the disks. But a note counts only within one boot, so memory will do. If the note stays and the seals do not change, the device makes an empty file in `/dev/shm`, named after the note's stamp. A start resumes only if that folder is writable and has no such file. The test is in `test_frozen_disks.py`.
+[The argument that this is forced](../checks/news-checked.md#the-note-that-no-disk-lets-go) looked only at the disks. But a note counts only within one boot, so memory will do. If the note stays and the seals do not change, the device makes an empty file in `/dev/shm`, named after the note's stamp. A start resumes only if that folder is writable and has no such file. The test is in `test_frozen_disks.py`.
 
 A token that must exist would put a file there for every device at all times. To give up the note would raise the refusals from 0.4% to 5% or more.
 
@@ -30,7 +30,7 @@ It costs one empty file for each user, and a meeting after such a clearing and a
 
 [The patch](bug-1522-never-resuming.patch) refuses in both histories: a platform with no such memory never resumes. The marked test then gets no yes. But the patch's own test gets it back after one meeting with the same witness, since the revocation was never acknowledged and is gone.
 
-It also fails three tests of [the claim](../../docs/promises.md#what-else-the-manual-claims) of release 0.2.0 that "a kill at rest stops no answer", on the platform that the claim was made for. [The lab's row for iOS](../resuming.md#the-share-of-refusals), which never resumes, has 5.12% of refusals within the hour, against 0.42%. So this case stays open.
+It also fails three tests of [the claim](../../docs/promises.md#what-else-the-manual-claims) of release 0.2.0 that "a kill at rest stops no answer", on the platform that the claim was made for. [The lab's row for iOS](../decisions/resuming.md#the-share-of-refusals), which never resumes, has 5.12% of refusals within the hour, against 0.42%. So this case stays open.
 
 **A second independent check** agrees with the first: on Android this is a trade, and not forced. To refuse in both histories costs one meeting, needs no thief, and stops nobody for good. The patch is a real attempt, but it was rejected for its cost: it does end the yes that needs no meeting at all.
 The fix for cleared memory holds on real daemons, and its test fails at `2d3048cc`.

@@ -1,6 +1,6 @@
 # Bug 1540: a depot that cannot call is asked only after every neighbour
 
-**Found by** [an independent check](../check-of-the-radio.md). **Fixed.**
+**Found by** [an independent check](../checks/check-of-the-radio.md). **Fixed.**
 
 A revocation is hurried by the device that has it. A depot cannot dial a phone behind a router, so its revocations wait until the phone asks, and that is a routine try. All addresses took turns at those.
 On real daemons, a gateway with twelve teammates asked its metered depot after 4.3 times `meet_every`, which is 22 minutes instead of 5. With 200 addresses on the local network, a camp's or one thief's, that makes over five hours.

@@ -1,6 +1,6 @@
 # Bug 1542: an honest region's bad day uses up its quota of rounds
 
-**Found by** [an independent check](../check-of-the-radio.md). **Open.**
+**Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 
 Sixty admins of one region each revoke a device, ten minutes apart. The 44th is the first that does not go to all at once. Most later ones wait for routine tries, which take about five minutes to reach a team, and six times that on a low battery.
 The signer's own round, a new neighbour and a differing beacon still carry them at once. Two thieves below one coordinator bring that point forward for the rest of the region.

@@ -8,7 +8,7 @@ The device answers nothing until its operator runs `declare-current --handed-in-
 The seeds have 5 or 10 bytes for names. With the usual caps it takes 6 MiB of names first, and the next revocation that is not stored would raise the alarm rightly.
 So it is left: a fix would add a way to lower the alarm, and a mistake there is a wrong yes.
 
-For a while [the judge excused it](../failing-seeds.md#where-the-judge-was-wrong). [An independent check](../changed-judges-checked.md) took that back.
+For a while [the judge excused it](../checks/failing-seeds.md#where-the-judge-was-wrong). [An independent check](../checks/changed-judges-checked.md) took that back.
 
 ## The fix
 

@@ -1,6 +1,6 @@
 # Bug 1580: a moved second copy and a lost store
 
-**Found by:** [an independent check](../news-checked.md). It is fixed.
+**Found by:** [an independent check](../checks/news-checked.md). It is fixed.
 
 `never_restored` in `config.toml` is the only record of where the second copy is. A depot acknowledged a revocation and was stopped. The setting was changed or removed, and the store was lost before the next start.
 The depot began an empty copy in the new place, caught up from a device that had not heard, and said that the thief was trusted. The former folder still had the revocation. Either fault alone does no harm.

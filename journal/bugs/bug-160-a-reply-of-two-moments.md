@@ -1,6 +1,6 @@
 # Bug 160: the strict check asked for one moment for a roster and its conflicts
 
-**Found by:** [the check at `bf463621`](../earlier-promise-checks.md#bf463621), once in 24,047 answers.
+**Found by:** [the check at `bf463621`](../checks/earlier-promise-checks.md#bf463621), once in 24,047 answers.
 
 ## How it showed
 

@@ -70,7 +70,7 @@ Not tried: a rollback with no new mount, as of a virtual machine; two backups fr
 
 ### The twins, case by case
 
-In each row the device reads the same disk and is sent the same facts, by the same keys, in both histories. So it answers alike in both. The honest one must answer by meetings alone (B12 and D23 of [the frozen promises](../../checker/frozen-promises.md)), and no further witness exists there that could end a refusal.
+In each row the device reads the same disk and is sent the same facts, by the same keys, in both histories. So it answers alike in both. The honest one must answer by meetings alone (B12 and D23 of [the frozen promises](../../verification/checker/frozen-promises.md)), and no further witness exists there that could end a refusal.
 
 | the expected failure | its honest twin | a refusal there would mean | the twin's test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Bug 1720: the second copy is left behind, and the store is old or lost
 
-**Found by:** [an independent check](../check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. **Partly fixed.**
+**Found by:** [an independent check](../checks/check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. **Partly fixed.**
 
 A depot acknowledged a revocation and was stopped, and `never_restored` was changed. In each case below it then met a device that had not heard, and said yes for the thief.
 

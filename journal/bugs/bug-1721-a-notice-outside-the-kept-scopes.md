@@ -1,6 +1,6 @@
 # Bug 1721: a notice that is signed outside the kept scopes stays behind
 
-**Found by** [an independent check](../check-of-the-last-fixes.md). **Fixed.** It came with [the fix of bugs 1503 and 1504](../own-scope.md).
+**Found by** [an independent check](../checks/check-of-the-last-fixes.md). **Fixed.** It came with [the fix of bugs 1503 and 1504](../decisions/own-scope.md).
 
 An admin of `south` keeps only `north`, and revokes one of her devices. She signs a notice too, in a subtree that she does not reconcile. The root got the revocation, but got the notice only once her `keep` was widened.
 An admin whose scope lies above a kept one is spared, since her notices are kept.

@@ -1,6 +1,6 @@
 # Bug 1740: a second round renews a meeting's bound on orphans
 
-**Found by:** [the run of 40,000 devices](../the-fleets-61-alarms.md), twice. **Fixed.**
+**Found by:** [the run of 40,000 devices](../checks/the-fleets-61-alarms.md), twice. **Fixed.**
 
 A meeting is to take at most 512 orphans from below one revoked key, unless the device holds their enrollments ([bug 146](bug-146-a-large-dead-subtree.md)).
 `Lot::most_wanted` keeps that bound by what the present round offers. If a revocation reaches the leader from elsewhere meanwhile, a second round begins.

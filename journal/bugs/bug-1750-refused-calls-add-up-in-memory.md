@@ -2,7 +2,7 @@
 
 **Fixed.** No answer is wrong, and nothing is lost.
 
-In [the run of 40,000](../whole-fleet.md#the-outliers) four machines had a device above 64 MiB. A sample does not name it. But at each peak a revoked or cut-off device of that machine had refused calls that overlapped.
+In [the run of 40,000](../decisions/whole-fleet.md#the-outliers) four machines had a device above 64 MiB. A sample does not name it. But at each peak a revoked or cut-off device of that machine had refused calls that overlapped.
 
 Nine real processes of `e4c17e1a` show it, with 3 million facts. Eight hold the ninth's revocation, and it runs `meetsync meet` for several at once:
 

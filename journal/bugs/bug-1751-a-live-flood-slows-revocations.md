@@ -3,10 +3,10 @@
 **Open.** No answer is wrong, and nothing is lost.
 
 A stolen admin who is never revoked enrolls and revokes new keys. Its team then has two of an announcement's five places, and no announced sketch can be decoded.
-An honest revocation that is not announced waits for [the second sketch](../live-thief.md), which takes about 3 round trips in all. The target is 3 for the slowest 1%.
+An honest revocation that is not announced waits for [the second sketch](../decisions/live-thief.md), which takes about 3 round trips in all. The target is 3 for the slowest 1%.
 
 Two real processes show it: four keys are in force after 2.9 round trips beside such junk, and after 1.1 beside as many honest facts.
-On the quiet machines of [the run of 40,000](../whole-fleet.md#why-it-missed), the slowest 1% took 6.5 beside this flood, and 2.2% of the meetings with twice their floor did not finish.
+On the quiet machines of [the run of 40,000](../decisions/whole-fleet.md#why-it-missed), the slowest 1% took 6.5 beside this flood, and 2.2% of the meetings with twice their floor did not finish.
 
 | not built | why |
 | --- | --- |

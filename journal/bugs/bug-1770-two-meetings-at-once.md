@@ -1,6 +1,6 @@
 # Bug 1770: a device that is filled in one meeting leaves honest facts out of another
 
-**Found by** [an independent check](../last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Fixed** between devices of this release, [within a bound](#what-is-left). No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
+**Found by** [an independent check](../checks/last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Fixed** between devices of this release, [within a bound](#what-is-left). No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
 
 | seconds | what the record shows |
 | --- | --- |

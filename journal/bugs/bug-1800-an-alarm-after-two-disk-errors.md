@@ -1,6 +1,6 @@
 # Bug 1800: two disk errors and a power cut raise the alarm
 
-**Found by** [the simulator](../the-last-100000-seeds.md), with the usual caps. **Partly fixed.** It is what the fix of [bug 1620](bug-1620-an-alarm-after-one-failed-sync.md) left.
+**Found by** [the simulator](../checks/the-last-100000-seeds.md), with the usual caps. **Partly fixed.** It is what the fix of [bug 1620](bug-1620-an-alarm-after-one-failed-sync.md) left.
 
 A device has no second folder. A sync of its home fails, so it writes the records again, then the label, and syncs once more. One of those steps fails too, and the power is cut before the next save.
 The next start finds a label that counts records which are not there. The device then answers nothing and swaps only revocations, until `declare-current --handed-in-again`.

@@ -1,6 +1,6 @@
 # Bug 1802: a partial device takes an enrollment that it never passes on
 
-**Found by** [the simulator](../the-last-100000-seeds.md): seeds 1800035953, 1810002040 and 1810006616, with `--partial`. **Fixed.** It needed no fault.
+**Found by** [the simulator](../checks/the-last-100000-seeds.md): seeds 1800035953, 1810002040 and 1810006616, with `--partial`. **Fixed.** It needed no fault.
 
 In the first, the coordinator of `north` has enrolled a key as an admin of `north/a`, and enrolls the same key as a subkey too. That is handed to a device which keeps only `north/a`, and is reported as stored.
 The device then meets a whole one several times, each time with all that both keep reconciled, and the enrollment never crosses.

@@ -1,6 +1,6 @@
 # Bug 1804: a subkey with two sponsors is refused for the wrong reason
 
-**Found by** [the simulator](../the-last-100000-seeds.md): seed 1810007704 with `--partial`. **Fixed.** No answer is wrong.
+**Found by** [the simulator](../checks/the-last-100000-seeds.md): seed 1810007704 with `--partial`. **Fixed.** No answer is wrong.
 
 A device keeps `north/a`. With `kept_subtrees` at 1 it holds more than that, and so has two enrollments of one subkey: in `north/b` and in `north/a`.
 In its first meeting after a power cut, it refuses about that key as `not_kept`. But the second enrollment is kept, so the cure is to finish a meeting, and not to widen `keep`. That breaks line 12 of [the contract](../../docs/promises.md).

@@ -1,6 +1,6 @@
 # Bug 1851: the judge objects to an export with a revocation that a full disk declined
 
-**Found by** [an independent check](../partial-handovers.md), once, as a violation of promise 1. **Fixed.** It was the judge's mistake.
+**Found by** [an independent check](../checks/partial-handovers.md), once, as a violation of promise 1. **Fixed.** It was the judge's mistake.
 
 1. A device of release 0.1.0 was asked to revoke a subkey, on a disk with no byte free. It replied `disk_full`, and that the revocation is kept until the disk takes it.
 2. Its export, 0.1 s later, had that revocation, byte for byte. Its arrivals did not.

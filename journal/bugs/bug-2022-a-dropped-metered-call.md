@@ -4,7 +4,7 @@
 
 With the cap used up, a call for five revocations dropped just after the opening, and the next came 34 minutes later. A try stayed urgent only if it broke before a key was proved. The same test kept a peer that connects and never proves a key urgent for ever, outside the cap.
 
-A debt replaces that test: see [the rule for dialing](../news-within-a-bound.md). A dropped call is repeated after 2 s, and the wait doubles. A round can now cost 192 KiB beyond the cap, where it cost 64.
+A debt replaces that test: see [the rule for dialing](../decisions/news-within-a-bound.md). A dropped call is repeated after 2 s, and the wait doubles. A round can now cost 192 KiB beyond the cap, where it cost 64.
 
 Test: `transport/schedule/tests/histories`. It also showed that, while the cap had room, such a keyless peer was called every 30 s. Those calls are now routine tries.
 

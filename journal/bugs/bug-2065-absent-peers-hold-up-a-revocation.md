@@ -6,4 +6,4 @@
 
 An address that has been met and is owed news now needs no place, and the daemon gives a turn only to a peer that has answered. The check's script gives 0.1 s. It costs up to 256 connections at once, within an eighth of the limit on open files. A try that finds no turn connects twice.
 
-Test: `transport/schedule/tests/histories`. See [the rule for dialing](../news-within-a-bound.md).
+Test: `transport/schedule/tests/histories`. See [the rule for dialing](../decisions/news-within-a-bound.md).

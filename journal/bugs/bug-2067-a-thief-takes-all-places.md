@@ -6,4 +6,4 @@
 
 Listed peers now need no place, and found ones may hold only three quarters of `max_meetings`. The check's script gives 0.3 s. The cost: a depot dials 48 found peers at once at most.
 
-Tests: `transport/schedule/tests/histories`, and `test_it_makes_way_if_it_holds_the_only_place`. See [the rule for dialing](../news-within-a-bound.md).
+Tests: `transport/schedule/tests/histories`, and `test_it_makes_way_if_it_holds_the_only_place`. See [the rule for dialing](../decisions/news-within-a-bound.md).

@@ -15,7 +15,7 @@ A tablet that has just started meets the root, which holds an orphan that it lac
 
 With a roster as the only difference, none of 157 cuts showed it, in a build that had bug 13's fix.
 
-That broke [frozen promise D23](../../checker/frozen-promises.md) and [point 4 of the API's promises](../../docs/api.md#what-the-responses-promise): a no for an unknown key needs a complete meeting. The API's page defines `complete` as an outcome, and the judge held the caller to that at `d65c0dc`.
+That broke [frozen promise D23](../../verification/checker/frozen-promises.md) and [point 4 of the API's promises](../../docs/api.md#what-the-responses-promise): a no for an unknown key needs a complete meeting. The API's page defines `complete` as an outcome, and the judge held the caller to that at `d65c0dc`.
 [Promise 5.3](../../docs/behaviour.md#5-a-yes-needs-agreement) asked only for every span, and held.
 
 **The no is still the witness's own answer.** All its live facts have crossed, and an orphan can only revoke. What is wrong is that the device answers where it was promised to refuse.

@@ -1,6 +1,6 @@
 # Bug 2101: a device answered without a sector that could be read again
 
-**Found by** [an independent check of the home](../home-check.md). **Fixed.**
+**Found by** [an independent check of the home](../checks/home-check.md). **Fixed.**
 
 ## How it showed
 

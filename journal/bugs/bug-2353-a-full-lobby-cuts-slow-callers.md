@@ -1,6 +1,6 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
-**Found by** [an independent check of crowds](../check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
+**Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 
 200 phones called a depot that had 30 revocations, with round trips of 300 or 600 ms. In three runs 20, 18 and 16 went on trusting a revoked tablet. With a depot of 0.2.0 they were 15, 0 and 7.
 

@@ -17,7 +17,7 @@ That is `meetsync-lab bench --seed 1 refusals`, for Android, on the first 48 peo
 Its phones boot each night and forget their agreements, so the attempt's rule hardly applies. That is also a hole: a restarted depot believes the thief again, unless the time of each last word goes to the disk.
 
 **Two histories.** A depot has met nobody for a period, and from then on meets only one tablet. In the first, that was revoked meanwhile. In the second it is honest, and the two are cut off. The tablet holds and sends the same in both.
-A refusal in the second lasts for good, with no fault and no boot, against promise 10. `a_depot_that_is_cut_off_with_one_tablet_goes_on_admitting_it` is that history, and fails with the attempt. A second stolen key, or the depot's own clerk, [would defeat it anyway](../rejected-bulletin-chain.md).
+A refusal in the second lasts for good, with no fault and no boot, against promise 10. `a_depot_that_is_cut_off_with_one_tablet_goes_on_admitting_it` is that history, and fails with the attempt. A second stolen key, or the depot's own clerk, [would defeat it anyway](../rejected/bulletin-chain.md).
 
 The marked test is `test_lone_depot`.
 

@@ -4,7 +4,7 @@
 
 A removal is only an absence from one roster. The member is allowed again if an admin who was away signs a higher version, or if the admin who removed him is revoked.
 
-[One design](../rejected-removals.md) was modelled and rejected. A narrower one was [built, and not taken](#an-attempt).
+[One design](../rejected/removals.md) was modelled and rejected. A narrower one was [built, and not taken](#an-attempt).
 
 `test_outranked_removals.py` has a marked test of each case.
 

@@ -1,6 +1,6 @@
 # Bug 2712: `enroll-all` signs its rows without a misspelt column
 
-**Found by** [a check of plain use](../plain-use-checked.md). **Fixed.**
+**Found by** [a check of plain use](../checks/plain-use-checked.md). **Fixed.**
 
 A heading such as `teams` counted as the organisation's own. With `--yes`, each device was enrolled for good in the sponsor's scope and on no roster.
 

@@ -149,4 +149,4 @@ The three replaced tests are as strict, by reading: their assertions are unchang
 
 ## How it ended
 
-No key revokes itself any more, and the folder holds no second secret: see [one secret](../one-secret.md).
+No key revokes itself any more, and the folder holds no second secret: see [one secret](../decisions/one-secret.md).

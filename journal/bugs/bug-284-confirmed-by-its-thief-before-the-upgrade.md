@@ -43,7 +43,7 @@ The two folders then had the same files. The key, the credentials, the request a
 So the order of the log, which does differ in the test's folders, shows nothing: the thief chooses it. After the upgrade the thief sends what the honest admin would, and both tablets get the same answer.
 
 **The attempt.** Every provisioned store of an earlier release was made to wait for a second word on its own chain. An honest fleet was then upgraded from `d65c0dc`: a root that is put away, one coordinator, two admins and two tablets, of which the last four were provisioned. All five met each other four times, and each was asked about each.
-The four refused every question, and only the coordinator answered. No meeting among them can end that, since every witness lies below the coordinator. That breaks B12 and D23 of [the frozen promises](../../checker/frozen-promises.md) on every provisioned device, so it was undone.
+The four refused every question, and only the coordinator answered. No meeting among them can end that, since every witness lies below the coordinator. That breaks B12 and D23 of [the frozen promises](../../verification/checker/frozen-promises.md) on every provisioned device, so it was undone.
 `declare-current` on each device would end it, but an operator who has to give that word to a whole fleet gives it to the thief's victim too. The yes that is left was given before the upgrade as well, and ends at the first meeting with a carrier.
 
 Without the attempt one of the five refused, the first admin: the root's snapshot began with her chain. That is the cost named above, and in such a fleet she needs a root or `declare-current`.

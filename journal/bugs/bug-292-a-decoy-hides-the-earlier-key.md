@@ -38,4 +38,4 @@ Stolen admins had puppets enroll the new key again, each with a decoy. Each row 
 | 1 | 300 | 20 | 0 |
 | 4, 5 or 8 | 1 | 20 | 0 |
 
-So one thief can hide it, but not in silence. A stolen sponsor's own facts were not tried. Since [one secret](../one-secret.md), no sponsor ends the old key unasked.
+So one thief can hide it, but not in silence. A stolen sponsor's own facts were not tried. Since [one secret](../decisions/one-secret.md), no sponsor ends the old key unasked.

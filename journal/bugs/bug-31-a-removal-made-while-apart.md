@@ -80,7 +80,7 @@ The last change to `racing.rs` allows more than before, as it must, and only lis
 
 ## Since then
 
-[Edits are now recorded](../roster-edits.md). A removal by release 0.1.0 has none, and is not flagged.
+[Edits are now recorded](../decisions/roster-edits.md). A removal by release 0.1.0 has none, and is not flagged.
 
 That stays open, since two histories have the same live facts. In one, sam's 0.1.0 drops zoe from a roster that has since been cut off, while cora edits on. In the other, zoe was never listed, and cora adds her. A flag for the first is a false one for every addition in a conflict. [Bug 1030](bug-1030-removals-that-the-last-release-signed.md#an-attempt) has the attempt for a device that still holds the cut-off roster.
 

@@ -39,7 +39,7 @@ The changed set-up is right: the stand-in must hold what the frozen store does. 
 
 ## Ended
 
-The earlier signature no longer counts: see [older peers](../older-peers.md).
+The earlier signature no longer counts: see [older peers](../decisions/older-peers.md).
 
 ## On the real program
 

@@ -6,7 +6,7 @@
 
 Twenty equal regions had each outgrown the floor of their allowance, which was set to 1 MB, and had used about a third of their share. A whole gate said `allowed`. One that kept a region refused as `no_room`, and neither its `status` nor the root's warned of an allowance. Before that fix it answered.
 
-With the default floor it takes a region of about 252 MB. For 1,600 devices at [88 KB a year](../allowances.md) that is under two years of honest use. A root's `allowance raise` for the coordinator ends it, as the refusal says.
+With the default floor it takes a region of about 252 MB. For 1,600 devices at [88 KB a year](../decisions/allowances.md) that is under two years of honest use. A root's `allowance raise` for the coordinator ends it, as the refusal says.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 3383: a device that caught up after an admin fell called its lists complete
 
-**Found by** [a check of the fixes to the tools](../check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
+**Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
 
 A tablet moves to a sponsor who is then revoked. Its old admin loses her store, and catches up. Cut-off facts do not travel, so she lacks what a compacted device does. Yet `later-keys` was empty and complete, and her lists had no `gap`.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The plain run](../earlier-promise-checks.md) reported "no event is skipped" once, for a stream from 0. The device had lost a file of its log, mended that, and been backed up. It was then wiped several times, and at last put back from that backup.
+[The plain run](../checks/earlier-promise-checks.md) reported "no event is skipped" once, for a stream from 0. The device had lost a file of its log, mended that, and been backed up. It was then wiped several times, and at last put back from that backup.
 
 The stream told of facts up to place 87 among the arrivals, and of 12 revocations whose notices stand at places 184 to 1,778. The judge took it to have got that far, and asked for all that lies between.
 

@@ -6,7 +6,7 @@ A seal that cannot be renewed is removed, or made hollow, so that no older backu
 
 No fix was built. To keep the old seal would let a backup that lacks a revocation vouch for itself. A hollow seal has 18 bits, all of which tell a copy. To try again at every job would only shorten the ten seconds, and in the third seed the disk still failed at the kill.
 
-For a while the judge took such a start for a boot. That was undone by [an independent check](../check-of-the-homes-label.md): the old judge was right, since promise 10 lets no kill need an operator. The change only let these seeds pass, under another bug's name. Any earlier failed write of any file satisfied it, and it held for the rest of the run.
+For a while the judge took such a start for a boot. That was undone by [an independent check](../checks/check-of-the-homes-label.md): the old judge was right, since promise 10 lets no kill need an operator. The change only let these seeds pass, under another bug's name. Any earlier failed write of any file satisfied it, and it held for the rest of the run.
 So about one seed in 500 to 1,000 with those options fails with "needs an operator, and has not lost every copy".
 
 The marked test is `a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot`.

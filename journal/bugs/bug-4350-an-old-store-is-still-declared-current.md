@@ -1,6 +1,6 @@
 # Bug 4350: `declare-current` still confirmed some old stores
 
-**Found by** [an independent check](../store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Fixed.**
+**Found by** [an independent check](../checks/store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Fixed.**
 
 A backup that lacks a removal is restored as the field guide says, and the operator wrongly says that the folder was only moved. The store became a witness in these cases:
 

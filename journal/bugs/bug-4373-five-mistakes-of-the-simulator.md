@@ -1,6 +1,6 @@
 # Bug 4373: the simulator blames five sound devices
 
-**Found by** [the last 100,000 seeds](../the-last-100000-seeds.md), which has the stories. **Fixed.** All five still failed on `2d3048cc`, and pass there with only these changes.
+**Found by** [the last 100,000 seeds](../checks/the-last-100000-seeds.md), which has the stories. **Fixed.** All five still failed on `2d3048cc`, and pass there with only these changes.
 
 | seed | what the simulator does now | what bounds it |
 | --- | --- | --- |

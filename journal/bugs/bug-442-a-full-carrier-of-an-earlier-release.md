@@ -36,4 +36,4 @@ A call by the carrier ends it, and so do its upgrade and a raise that reaches it
 
 ## Ended
 
-Such a carrier now gets no exchange, and is no witness: see [older peers](../older-peers.md).
+Such a carrier now gets no exchange, and is no witness: see [older peers](../decisions/older-peers.md).

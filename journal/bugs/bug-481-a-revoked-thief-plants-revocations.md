@@ -50,7 +50,7 @@ The room is each device's own. A thief can leave other revocations on each devic
 
 ## With the home
 
-The shelf is gone. Those beyond 64 are quiet: in force, kept twice, and not offered. A tight disk keeps their names. A neighbour can still say yes, which is limit D. See [the home](../home.md).
+The shelf is gone. Those beyond 64 are quiet: in force, kept twice, and not offered. A tight disk keeps their names. A neighbour can still say yes, which is limit D. See [the home](../decisions/home.md).
 
 ## Offering the quiet ones
 

@@ -24,7 +24,7 @@ The spare drops the deepest keys of the busiest subtree first, so an admin's rev
 
 ## With the home
 
-A full disk has the revocation itself, and shows it. Only beyond thousands in one subtree is there just a name, which is limit A for the peer. See [the home](../home.md).
+A full disk has the revocation itself, and shows it. Only beyond thousands in one subtree is there just a name, which is limit A for the peer. See [the home](../decisions/home.md).
 That case keeps a test, which is expected to fail: `nor_does_one_whose_revocation_left_only_a_name`.
 
 ## Two histories, for a name

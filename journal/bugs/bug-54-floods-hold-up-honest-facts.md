@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Beside 80 thieves, honest facts took 84 meetings. In [the worst floods that were found](../flood-search.md#what-is-still-broken), a revocation took 25 round trips, and one below a thief 205.
+Beside 80 thieves, honest facts took 84 meetings. In [the worst floods that were found](../decisions/flood-search.md#what-is-still-broken), a revocation took 25 round trips, and one below a thief 205.
 A thief that fills its subtree stops honest work in it for as long as it is full, which the strict check's scene `flood` shows.
 
 ## Cause
@@ -75,8 +75,8 @@ Without that floor the search for subtrees that lack room would have had to visi
 
 ## A revocation beside the worst flood
 
-It now takes 1.9 round trips: see [many revocations](../many-revocations.md). `the_worst_flood_does_not_hold_up_a_revocation_beside_it` has lost its mark, and is otherwise unchanged.
+It now takes 1.9 round trips: see [many revocations](../decisions/many-revocations.md). `the_worst_flood_does_not_hold_up_a_revocation_beside_it` has lost its mark, and is otherwise unchanged.
 
 ## Honest facts beside two saved floods
 
-`huge-facts-overdue` and `own-revocation` now meet the limit of 2 s: see [what one live thief costs](../live-thief.md).
+`huge-facts-overdue` and `own-revocation` now meet the limit of 2 s: see [what one live thief costs](../decisions/live-thief.md).

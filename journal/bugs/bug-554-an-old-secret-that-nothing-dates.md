@@ -28,4 +28,4 @@ Only a line in `secret.key` itself could not be lost without the present key. Th
 
 ## How it ended
 
-No secret is put aside, so none comes back beside the present one: see [one secret](../one-secret.md).
+No secret is put aside, so none comes back beside the present one: see [one secret](../decisions/one-secret.md).

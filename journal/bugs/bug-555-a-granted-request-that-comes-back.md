@@ -23,4 +23,4 @@ A key on the old key's line is later than it, wherever it stands on that line. O
 
 ## How it ended
 
-The folder holds only the secret that came back, and `status` shows the old key to the admins above it: see [one secret](../one-secret.md).
+The folder holds only the secret that came back, and `status` shows the old key to the admins above it: see [one secret](../decisions/one-secret.md).

@@ -24,4 +24,4 @@ The device cannot know which request was granted, so any choice of four leaves t
 
 ## How it ended
 
-The trail names eight keys, and `join` asks before one drops out. None of their secrets is kept: see [one secret](../one-secret.md).
+The trail names eight keys, and `join` asks before one drops out. None of their secrets is kept: see [one secret](../decisions/one-secret.md).

@@ -30,4 +30,4 @@ A handover can copy more: one roster for each team, and up to 4,096 facts of wor
 
 ## Since then
 
-[A handover now copies everything or refuses](../whole-handovers.md).
+[A handover now copies everything or refuses](../decisions/whole-handovers.md).

@@ -27,7 +27,7 @@ A false flag changes no verdict, and a higher version by any admin who is not be
 
 ## Since then
 
-The copy beside the successor's own list is [just what his thief would sign](../whole-handovers.md#what-is-left). An admin above him can now clear the flag by signing the list unchanged.
+The copy beside the successor's own list is [just what his thief would sign](../decisions/whole-handovers.md#what-is-left). An admin above him can now clear the flag by signing the list unchanged.
 
 ## Measured
 

@@ -30,4 +30,4 @@ The two limits above are one choice. An honest admin who has dropped a key and i
 
 ## Since then
 
-[Edits are now recorded](../roster-edits.md), and `enroll-all` leaves out a key that any edit has dropped, even a fallen one. A thief can so make a key look dropped, which costs one `enroll`.
+[Edits are now recorded](../decisions/roster-edits.md), and `enroll-all` leaves out a key that any edit has dropped, even a fallen one. A thief can so make a key look dropped, which costs one `enroll`.

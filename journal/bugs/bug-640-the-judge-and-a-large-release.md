@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The run with disks that fill](../earlier-promise-checks.md) reported it twice, for one roster. A device had lost a file of its log, and thousands of facts waited. A call brought back an enrollment, and 1,655 facts of 525,079 bytes took effect.
+[The run with disks that fill](../checks/earlier-promise-checks.md) reported it twice, for one roster. A device had lost a file of its log, and thousands of facts waited. A call brought back an enrollment, and 1,655 facts of 525,079 bytes took effect.
 The disk was then full. The other 479, that roster among them, followed 4 s and a restart later, when there was room. No question was answered meanwhile: they failed as `disk_full`.
 
 ## Cause

@@ -26,4 +26,4 @@ A revocation that reaches the carrier after that moment can wait behind those 22
 
 ## With the home
 
-What a full disk has taken is in the sums, and crosses like any other revocation. See [the home](../home.md).
+What a full disk has taken is in the sums, and crosses like any other revocation. See [the home](../decisions/home.md).

@@ -39,7 +39,7 @@ Another agrees. One excuse is wider than needed, and was left: a second copy tha
 
 ## On a full disk
 
-[An independent check](../home-check.md) lost the log and the second copy one after the other, while the disk stayed too full to mend the first loss. The device knew that one copy was left, so that is not forced.
+[An independent check](../checks/home-check.md) lost the log and the second copy one after the other, while the disk stayed too full to mend the first loss. The device knew that one copy was left, so that is not forced.
 
 If the second copy goes first, the home stands in for it. Now it does so for the store too: when a repair or a restore finds no room, the home keeps the names of the second copy's keys. If that is lost as well, those keys are doubted until a holder is met. Otherwise the names go with the repair.
 A flag for the alarm would need no room, but would stop all answers until the operator speaks.

@@ -22,4 +22,4 @@ The fix of [bug 503](bug-503-a-handover-loses-a-flag.md) signs the same word bes
 
 ## Since then
 
-[Edits are now recorded](../roster-edits.md), and a handover copies them.
+[Edits are now recorded](../decisions/roster-edits.md), and a handover copies them.

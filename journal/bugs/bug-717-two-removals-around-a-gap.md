@@ -30,4 +30,4 @@ An independent check found a wrong yes that the fix causes. A third admin's late
 
 ## Since then
 
-[A handover now copies everything or refuses](../whole-handovers.md), and a late copy leaves out no version.
+[A handover now copies everything or refuses](../decisions/whole-handovers.md), and a late copy leaves out no version.

@@ -28,4 +28,4 @@ An independent check found that `--yes` still copies a thief's replay of another
 
 ## Since then
 
-[A handover now copies everything or refuses](../whole-handovers.md), and `--yes` signs no roster.
+[A handover now copies everything or refuses](../decisions/whole-handovers.md), and `--yes` signs no roster.

@@ -30,4 +30,4 @@ Three rules were weighed, and none was built. Not to copy version 2 loses her re
 
 ## Since then
 
-[A handover now copies everything or refuses](../whole-handovers.md). A late copy lists nobody whom another admin's edit has dropped since.
+[A handover now copies everything or refuses](../decisions/whole-handovers.md). A late copy lists nobody whom another admin's edit has dropped since.

@@ -17,7 +17,7 @@ Past the cap it reads the team's conflicts instead, and asks about one roster fo
 
 ## Test
 
-`a_late_enrollment_elsewhere_does_not_silence_…` in `thieves/witnesses/late_enrollment.rs` failed before. `but_a_late_admin_…` guards the refusal that bug 14 needs. [The history checker was run again](../earlier-promise-checks.md).
+`a_late_enrollment_elsewhere_does_not_silence_…` in `thieves/witnesses/late_enrollment.rs` failed before. `but_a_late_admin_…` guards the refusal that bug 14 needs. [The history checker was run again](../checks/earlier-promise-checks.md).
 
 ## What it cost
 

@@ -26,4 +26,4 @@ A member who was dropped and added again, or added in a version that was in conf
 
 ## Since then
 
-[Edits are now recorded](../roster-edits.md), so a rescue need not guess.
+[Edits are now recorded](../decisions/roster-edits.md), so a rescue need not guess.

@@ -25,7 +25,7 @@ The list reads past the revocations of subkeys; not measured. What comes back fr
 ## What is left
 
 An independent check found that a `provision` after the compaction left the tablet out again. It now keeps the flag, and `test_a_tablet_after_a_provision` has lost its mark.
-The list also no longer [reads past subkeys](../cost-of-looking.md).
+The list also no longer [reads past subkeys](../decisions/cost-of-looking.md).
 
 The subkey that is listed after a wipe remains, and is expected to fail in `test_listed_revocations.py`. Neither a revocation nor the second copy says what role its key had. So such a key is either listed or left out, and to leave out a stolen tablet is worse.
 

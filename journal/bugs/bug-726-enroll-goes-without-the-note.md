@@ -32,4 +32,4 @@ An independent check found that the second fix leaves a gap, which the first did
 
 ## How it ended
 
-The file is gone. `enroll` goes by the request and by the rosters in force: see [one secret](../one-secret.md).
+The file is gone. `enroll` goes by the request and by the rosters in force: see [one secret](../decisions/one-secret.md).

@@ -24,4 +24,4 @@ If an earlier release enrolled the key, there is no word on its earlier keys eit
 
 ## How it ended
 
-The sponsor keeps no request, and ends nothing by herself. The trail is a fact: see [one secret](../one-secret.md).
+The sponsor keeps no request, and ends nothing by herself. The trail is a fact: see [one secret](../decisions/one-secret.md).

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[At `4874793`](../earlier-promise-checks.md), the history checker's `full` and `mixed` runs broke "no event is skipped" six times in about 450,000 requests. Those records are gone. Four new ones, at `c86000c`, had five such alarms in 527,000 requests, of the same two shapes.
+[At `4874793`](../checks/earlier-promise-checks.md), the history checker's `full` and `mixed` runs broke "no event is skipped" six times in about 450,000 requests. Those records are gone. Four new ones, at `c86000c`, had five such alarms in 527,000 requests, of the same two shapes.
 
 ## Cause
 

@@ -28,4 +28,4 @@ A process that is given both the agent and the passphrase now has the secret in 
 
 ## How it ended
 
-Nothing is sealed to the sponsor any more: see [one secret](../one-secret.md).
+Nothing is sealed to the sponsor any more: see [one secret](../decisions/one-secret.md).

@@ -21,7 +21,7 @@ No fix was tried. A peer would have to send a cut-off chain to a key that it ref
 
 ## How it ended
 
-The old secret is erased at once, and `status` names a new rescue as the cure. The device still cannot learn that it is cut off: see [one secret](../one-secret.md).
+The old secret is erased at once, and `status` names a new rescue as the cure. The device still cannot learn that it is cut off: see [one secret](../decisions/one-secret.md).
 
 ## On the real program
 

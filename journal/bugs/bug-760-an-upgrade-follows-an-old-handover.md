@@ -36,4 +36,4 @@ An independent check has shown both the remainder and the cost in `test_old_hand
 
 ## Since then
 
-[A handover now copies everything or refuses](../whole-handovers.md), and only a person runs a late copy. The file `given-up` is gone.
+[A handover now copies everything or refuses](../decisions/whole-handovers.md), and only a person runs a late copy. The file `given-up` is gone.

@@ -29,4 +29,4 @@ That second fix reads only one sponsor of each earlier key. If such a key has tw
 
 ## Since then
 
-[Edits are now recorded](../roster-edits.md), with the swap of a device's keys.
+[Edits are now recorded](../decisions/roster-edits.md), with the swap of a device's keys.

@@ -28,4 +28,4 @@ An independent check found one case that is worse than before the fix. After suc
 
 ## With the home
 
-A device that cannot read its store names the revocations of its second copy, and the peer asks for them. A sector that stays bad is repaired (bug 90). See [the home](../home.md).
+A device that cannot read its store names the revocations of its second copy, and the peer asks for them. A sector that stays bad is repaired (bug 90). See [the home](../decisions/home.md).

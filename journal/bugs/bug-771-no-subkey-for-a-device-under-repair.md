@@ -23,11 +23,11 @@ One with 224 later revocations behind it stays for a meeting after the repair, a
 The fix also lets old revocations of subkeys fill the hearer's spare. A new one in a later call is then cut down to its key: that device gives no yes, but does not pass it on. The fix was kept, since the old bug gave a yes on that device itself. `test_224_old_revocations_of_subkeys` is expected to fail.
 
 ## With the home
-A device under repair now keeps whole revocations in the home, where 224 old ones leave room for the new. The test passes: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+A device under repair now keeps whole revocations in the home, where 224 old ones leave room for the new. The test passes: see [the restated tests](../checks/home-tests.md#the-tests-of-real-processes).
 
 ## With the home
 
-Old revocations no longer crowd out a new one. A device under repair is still handed only a carrier's latest, in a meeting that is cut and makes no agreement. See [the home](../home.md).
+Old revocations no longer crowd out a new one. A device under repair is still handed only a carrier's latest, in a meeting that is cut and makes no agreement. See [the home](../decisions/home.md).
 
 It is still open. `one_under_repair_is_handed_more_than_the_latest_in_some_meetings` is marked.
 

@@ -22,7 +22,7 @@ Of a bare key there is no revocation to send, and its enrollment still crosses. 
 
 ## With the home
 
-A full disk has the revocation itself. One that has only the name is no witness for that key. See [the home](../home.md).
+A full disk has the revocation itself. One that has only the name is no witness for that key. See [the home](../decisions/home.md).
 
 ## Still open for a name
 

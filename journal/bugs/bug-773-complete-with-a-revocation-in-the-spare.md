@@ -28,6 +28,6 @@ If the peer knows the key already, the meeting is still `complete` although the 
 The simulator's `Progress` is looser than the rule: it excuses an incomplete meeting after any `Unvouched` and any enrollment with its revocation, and so does not see the second case.
 
 ## With the home
-A revocation that the log lacks is now in force, so such a meeting is rightly complete. Both marked tests pass: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+A revocation that the log lacks is now in force, so such a meeting is rightly complete. Both marked tests pass: see [the restated tests](../checks/home-tests.md#the-tests-of-real-processes).
 
-The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).
+The simulator's check is now [as strict as the rule](../decisions/contract-judge.md#the-old-judge-and-the-home).

@@ -32,4 +32,4 @@ The history checker then failed a run, in which a stranger called a revoked devi
 
 ## Ended
 
-A device of an earlier release is now no witness, so no yes here rests on what it forgot: see [older peers](../older-peers.md).
+A device of an earlier release is now no witness, so no yes here rests on what it forgot: see [older peers](../decisions/older-peers.md).

@@ -24,7 +24,7 @@ A later meeting with a peer that lacks the removals too lets it answer again, bu
 
 An independent check found the simulator's `Room` looser than the rule: once facts were offered to a full or faulty disk, it allows `no_room` until the next start, and it never demands that refusal.
 
-The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).
+The simulator's check is now [as strict as the rule](../decisions/contract-judge.md#the-old-judge-and-the-home).
 
 ## On the real program
 

@@ -30,8 +30,8 @@ It also found the simulator's `CutOffSent` looser than the rule: for a key that 
 
 ## With the home
 
-Such a revocation is quiet, and in force. It is still not offered, so a tight disk that dials may not be asked for it. That meeting is cut. See [the home](../home.md).
-The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).
+Such a revocation is quiet, and in force. It is still not offered, so a tight disk that dials may not be asked for it. That meeting is cut. See [the home](../decisions/home.md).
+The simulator's check is now [as strict as the rule](../decisions/contract-judge.md#the-old-judge-and-the-home).
 
 ## With a larger first window
 

@@ -24,7 +24,7 @@ Nothing. If the spare has only the bare key, the rescue still goes ahead; that h
 
 ## With the home
 
-A full disk has the revocation itself, so the rescue warns. See [the home](../home.md).
+A full disk has the revocation itself, so the rescue warns. See [the home](../decisions/home.md).
 
 ## With only the name
 

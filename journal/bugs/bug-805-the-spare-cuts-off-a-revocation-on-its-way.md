@@ -18,4 +18,4 @@ Once the carrier has stored the admin's revocation, the key's is an orphan, and 
 
 ## With the home
 
-The carrier's revocation is in its sums, so the meeting treats it like any other. See [the home](../home.md).
+The carrier's revocation is in its sums, so the meeting treats it like any other. See [the home](../decisions/home.md).

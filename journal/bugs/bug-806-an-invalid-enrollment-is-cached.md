@@ -24,8 +24,8 @@ It showed the bug on real processes (`test_a_puppet_signs_no_roster`), and found
 But `ingest/declined.rs` still reads the chains of pending records. If such an enrollment's `via` turns out to be a roster, a sound store is called damaged, and answers nothing until it is repaired and has met a peer. No fix was tried. `test_its_via_turns_out_to_be_a_roster` is expected to fail.
 
 ## With the home
-The false report of damage needed the spare. Its test passes, also while keys are doubted: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+The false report of damage needed the spare. Its test passes, also while keys are doubted: see [the restated tests](../checks/home-tests.md#the-tests-of-real-processes).
 
 ## Both remainders are fixed
 
-`ingest/declined.rs` went with the spare, and the false report of damage with it. [The migration](../format-15.md#checking-the-facts-again) cleans a store that took such a fact.
+`ingest/declined.rs` went with the spare, and the false report of damage with it. [The migration](../decisions/format-15.md#checking-the-facts-again) cleans a store that took such a fact.

@@ -4,4 +4,4 @@
 
 `humantime` reads `M` as months. It also joins digits across a space, so `1 30m` was 130 minutes. Either made a device answer from trust far older than its operator meant.
 
-One reader now refuses both forms, for the settings and for every option. See [what people type](../typed-and-saved.md). The tests are in `duration.rs`, and `Settings` in `test_typed_and_saved.py`.
+One reader now refuses both forms, for the settings and for every option. See [what people type](../decisions/typed-and-saved.md). The tests are in `duration.rs`, and `Settings` in `test_typed_and_saved.py`.

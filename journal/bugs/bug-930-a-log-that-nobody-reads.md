@@ -12,7 +12,7 @@ Each line was written by the thread that made it. A dialed meeting logs before i
 
 ## Fix
 
-A bounded queue, with a thread of its own. [The entry](../daemon-waits-for-nobody.md) has the options, and the other things that the daemon waited for.
+A bounded queue, with a thread of its own. [The entry](../decisions/daemon-waits-for-nobody.md) has the options, and the other things that the daemon waited for.
 
 ## Test
 

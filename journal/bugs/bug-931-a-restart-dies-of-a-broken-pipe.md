@@ -12,7 +12,7 @@ Rust ignores SIGPIPE, and `Command::exec` restores the default just before it re
 
 ## Fix
 
-Every thread of the daemon [blocks the signal](../daemon-waits-for-nobody.md#what-ends-it).
+Every thread of the daemon [blocks the signal](../decisions/daemon-waits-for-nobody.md#what-ends-it).
 
 ## Test
 

@@ -12,7 +12,7 @@ Each caller beyond 128 cut the oldest, whose first bytes were still on their way
 
 ## Fix
 
-[Callers wait for a place](../crowds-of-callers.md), and none is cut within its first second.
+[Callers wait for a place](../decisions/crowds-of-callers.md), and none is cut within its first second.
 
 ## Test
 

@@ -12,7 +12,7 @@ Each place read addresses in its own way, and a failed try was only a line of th
 
 ## Fix
 
-[One reader](../addresses.md), and `unmet_peers` in the status.
+[One reader](../decisions/addresses.md), and `unmet_peers` in the status.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Bug 990: a device whose disk takes no write does not start
 
-**Found by:** [an independent check](../home-check.md).
+**Found by:** [an independent check](../checks/home-check.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 991: a bad sector of the second copy or the manifest stops a device for good
 
-**Found by:** [an independent check](../home-check.md), which put a bad sector under each file in turn.
+**Found by:** [an independent check](../checks/home-check.md), which put a bad sector under each file in turn.
 
 ## How it showed
 

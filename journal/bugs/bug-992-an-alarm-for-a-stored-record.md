@@ -1,6 +1,6 @@
 # Bug 992: the alarm is raised for a record that the log has
 
-**Found by:** [an independent check](../home-check.md), in 3 of 550 runs with a full disk and two harmed files. **Fixed.**
+**Found by:** [an independent check](../checks/home-check.md), in 3 of 550 runs with a full disk and two harmed files. **Fixed.**
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The label counts all records, once the log or the second copy lacks any. A count
 
 ## A first attempt
 
-To count only those that the log lacks, each record would need a number in the file. The label's count has already hidden one loss (see [the home](../home.md#the-files)).
+To count only those that the log lacks, each record would need a number in the file. The label's count has already hidden one loss (see [the home](../decisions/home.md#the-files)).
 
 **The small fix was built and measured.** It counts only the records that have come since the log had all. The home had 100 stored revocations and one that the log lacked. One file was removed, and a bit flipped in the other.
 

@@ -1,6 +1,6 @@
 # Bug 993: the upgrade turns one thief's mark into the alarm
 
-**Found by:** [an independent check](../home-check.md).
+**Found by:** [an independent check](../checks/home-check.md).
 
 ## How it showed
 
@@ -8,7 +8,7 @@ A team's admin sent 3,000 revocations to a full device of release 0.1.0, which m
 
 ## Cause
 
-[The migration](../format-15.md) has no marks, so it raises the alarm. That breaks promise 11, and the old device showed little sign that it needed its operator.
+[The migration](../decisions/format-15.md) has no marks, so it raises the alarm. That breaks promise 11, and the old device showed little sign that it needed its operator.
 
 ## Why it stays
 

@@ -3,12 +3,12 @@
 Measurements of earlier code, against their targets. [The README](../../README.md#how-fast) and [docs/costs.md](../../docs/costs.md) have the current figures. Each table names the commit that was measured, and nothing has been measured again since, unless a cell says so. Nothing was run on a phone or a radio.
 
 **The fixes since `d65c0dc` have made some figures worse:** see [what they cost](cost-of-the-fixes.md), and [the checks against the frozen promises](promise-checks.md).
-All the tables here are from before those fixes, also where a column says "now". The last commit before 0.1.0 whose speed and disk were measured is [`327838b7`](cost-of-the-fixes.md#again-at-327838b7). What later fixes cost is in their files in [the journal](../README.md#bugs), and was mostly not measured.
+All the tables here are from before those fixes, also where a column says "now". The last commit before 0.1.0 whose speed and disk were measured is [`327838b7`](cost-of-the-fixes.md#again-at-327838b7). What later fixes cost is in their files in [the journal](../bugs/README.md), and was mostly not measured.
 
 Unless it says otherwise, the devices are real processes with 3 million facts in each store, and a figure is the median of three runs. A target counts as met only if all three runs meet it.
 The **standard link** has 1,000 kbit/s and a round trip of 50 ms, and the **weak link** 250 kbit/s and 120 ms. [docs/scenarios.md](../../docs/scenarios.md) and [docs/costs.md](../../docs/costs.md) define the figures.
 
-The meeting was designed [three times](../README.md#the-three-designs). The first design (`7e9863d`) was fast, but [a thief could stall it](../blind-spots.md#what-broke-the-first-design). It is shown for comparison.
+The meeting was designed [three times](../README.md#the-three-designs). The first design (`7e9863d`) was fast, but [a thief could stall it](../decisions/blind-spots.md#what-broke-the-first-design). It is shown for comparison.
 
 ## Meetings
 
@@ -54,7 +54,7 @@ On a machine that other work kept busy, the slowest 1% of revocations took [up t
 | a question about the thief's own team | up to 36 ms | twice the usual | **missed** | the same |
 | the first question about a subkey with 70,000 live sponsors | 548 ms | 100 | **missed** | the same |
 | the first question about a team whose stolen admin has spent its allowance on conflicts | 65 ms | 100 | met | `8887622`, [`meetsync-lab bench trust`](bench/trust.md), one run |
-| the same for a stolen coordinator | up to 0.7 s | as without a flood | **missed** | [an earlier run](../verdicts.md#what-is-left) |
+| the same for a stolen coordinator | up to 0.7 s | as without a flood | **missed** | [an earlier run](../decisions/verdicts.md#what-is-left) |
 
 [The fix of bug 54](../bugs/bug-54-floods-hold-up-honest-facts.md#fix) has since brought the 205 round trips down to 48, and honest facts now cross beside every saved flood, though not always within 2 s.
 
@@ -91,7 +91,7 @@ If a quarter of a team can [overhear datagrams](datagrams.md), that is 2.7 hours
 
 ## Against negentropy
 
-At `4d94faa`, by `meetsync-lab bench alternatives` on the standard link ([every run](release-check.md#negentropy-with-and-without-packing); [how it was kept fair](../budget.md#against-negentropy)).
+At `4d94faa`, by `meetsync-lab bench alternatives` on the standard link ([every run](release-check.md#negentropy-with-and-without-packing); [how it was kept fair](../decisions/budget.md#against-negentropy)).
 The plot is of [one run of every size](bench/alternatives.md), at `d196af2` on a busy machine.
 
 <img src="bench/alternatives.svg" alt="Time to sync: meetsync, negentropy, and negentropy with packed facts" width="720">
@@ -101,13 +101,13 @@ The plot is of [one run of every size](bench/alternatives.md), at `d196af2` on a
 | the most recent | 0.48 s, 49 KB | 1.71 s, 187 KB: 3.6 times as long | 1.14 s, 113 KB: 2.4 times | 46% |
 | scattered over the store | 0.48 s, 49 KB | 3.46 s, 396 KB: 7.2 times | 2.88 s, 323 KB: 6.0 times | 19% |
 
-The lead has two sources. Meetsync finds the difference in fewer bytes, and it [packs each fact](../wire.md) by leaving out what the receiver already holds. The second is no merit of the sync,
+The lead has two sources. Meetsync finds the difference in fewer bytes, and it [packs each fact](../decisions/wire.md) by leaving out what the receiver already holds. The second is no merit of the sync,
 so the benchmark also puts the same packing code behind negentropy, and tells that sender what its peer holds.
 The larger a recent difference, the more of the lead is packing: 83% at 20,000 facts, where meetsync is only 1.3 times as fast as the packed rival. With nothing to exchange, negentropy sends a seventh of our bytes.
 
 ## Faults
 
-The [history checker](../real-faults.md) and the [simulator](../faults.md) count broken promises, so their runs are told in the journal, with the bugs that they found.
+The [history checker](../decisions/real-faults.md) and the [simulator](../decisions/faults.md) count broken promises, so their runs are told in the journal, with the bugs that they found.
 
 ## All the pages
 

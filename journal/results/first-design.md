@@ -161,7 +161,7 @@ The baseline's second run of `harder-floods` stopped after 75 of 88 events, when
 ## Our other scenarios
 
 At `4bf7b3e`, three runs each on an idle machine, by `meetsync-lab run scenarios/NAME.jsonl --out DIR`. None had a violation.
-In `small-floods` no device was stale after its meeting. In `uneven-revocations` ([each case](../revocation-first.md#uneven-cases)) the worst run took:
+In `small-floods` no device was stale after its meeting. In `uneven-revocations` ([each case](../decisions/revocation-first.md#uneven-cases)) the worst run took:
 
 | carried | round trips |
 | --- | --- |

@@ -1,8 +1,8 @@
 # The check of `6f9ce921` against the promises
 
-An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../../docs/promises.md). [The journal](../earlier-promise-checks.md) has the earlier runs, and [the last](../last-check-of-0.2.0.md).
+An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../../docs/promises.md). [The journal](../checks/earlier-promise-checks.md) has the earlier runs, and [the last](../checks/last-check-of-0.2.0.md).
 
-It was a release build of `6f9ce921`, with `867e3b94` as the earlier release. [Each part](../../checker/README.md#the-frozen-promises) ran once, side by side on one busy machine, and each fleet had 180 s of faults.
+It was a release build of `6f9ce921`, with `867e3b94` as the earlier release. [Each part](../../verification/checker/README.md#the-frozen-promises) ran once, side by side on one busy machine, and each fleet had 180 s of faults.
 **Four of the nine parts failed.** No judge found a wrong yes or a forgotten revocation outside the limits.
 
 | part | requests | result |
@@ -50,8 +50,8 @@ These were shorter. The first two ran with the checkers as they were being mende
 
 | build | part | result |
 | --- | --- | --- |
-| `24e165eb` | `mixed`, 60 s | **1 alarm** in 86,661 requests, [which was the judge's](../changed-judges-checked.md#two-alarms-that-were-the-judges). None in the same record since |
+| `24e165eb` | `mixed`, 60 s | **1 alarm** in 86,661 requests, [which was the judge's](../checks/changed-judges-checked.md#two-alarms-that-were-the-judges). None in the same record since |
 | | the strict fleet with `never_restored` and a bulletin every 2 s, 120 s | **3 alarms** of B15 in 70,479 requests: bulletins that were first listed under 0.3 s before their only disk was destroyed. None in the same record since the judge knows bulletins |
 | `49d2753d` | `mixed`, `full` and `strict`, 60 s each; `spot` | no violation in 105,438, 93,144 and 112,240 requests; all held |
 
-One other strict fleet, on an earlier build, [broke B15 by the judge's mistake](../changed-judges-checked.md#two-alarms-that-were-the-judges).
+One other strict fleet, on an earlier build, [broke B15 by the judge's mistake](../checks/changed-judges-checked.md#two-alarms-that-were-the-judges).

@@ -2,7 +2,7 @@
 
 ## Real faults
 
-[The history checker](../../checker/README.md#on-several-machines) ran 50 daemons on 10 virtual machines of one core, with the README's command, through power losses, partitions, pauses and full disks.
+[The history checker](../../verification/checker/README.md#on-several-machines) ran 50 daemons on 10 virtual machines of one core, with the README's command, through power losses, partitions, pauses and full disks.
 "Mixed" fleets started on the last release, `bafd728`, and were upgraded device by device (`--old-program`). Every run that was made is listed.
 
 The last two had 330 s of load, at `391a7c8`. **The library changed twice more, in `5414d45` and `4d48b56`.** Since then only the test command and 30,000 seeds have run.
@@ -42,7 +42,7 @@ In the last two we cut the power by mistake after the load had ended. The restar
 | `d196af2` | 0 | **A sound store was called damaged** after a compaction, and the run never ended. Mended. One false alarm: a conversion that had been put off ended the cursors at a later start |
 | `391a7c8` | **0**, in 227,243 requests | **3**, in 238,236: a revoked device was not told why it was refused. See [what is open](#what-is-open) |
 
-**[The drills](../../checker/README.md#drills)** had no violation:
+**[The drills](../../verification/checker/README.md#drills)** had no violation:
 
 | power losses | `af4eb1e` | `d196af2` | `391a7c8` |
 | --- | --- | --- | --- |
@@ -133,7 +133,7 @@ The fuzzer's own search had missed it. The four saved inputs for the store no lo
 
 ## Attacks
 
-Five independent checks attacked the finished code in turn, as thieves and as strangers. [The journal](../attacks.md#the-packed-store-the-index-and-the-schedule) has each attack. Every mended fault has a test.
+Five independent checks attacked the finished code in turn, as thieves and as strangers. [The journal](../checks/attacks.md#the-packed-store-the-index-and-the-schedule) has each attack. Every mended fault has a test.
 
 | round | aimed at | mended | left as limits | fixes |
 | --- | --- | --- | --- | --- |
@@ -144,10 +144,10 @@ Five independent checks attacked the finished code in turn, as thieves and as st
 | 5, on the library of `391a7c8` | two later fixes: `6312337`, `3e15ba9` | 2: a wrong yes after a store is put back twice, and facts listed twice | 1 | `5414d45` |
 
 The third also held 16,200 random meetings to the model, with no wrong yes, no split verdict and no revocation kept out. It ran the tests of the second's fixes to the store, but did not attack those again.
-**Each of the first three rounds found a wrong yes that the one before had missed.** [The fourth](../attacks.md#the-last-three-fixes) found none, and no revocation kept out, in 150,175 calls to wiped devices and over 10,000 meetings. It was narrow: one process, and a sound disk.
-**[The fifth](../attacks.md#the-second-copys-checkpoint-and-meetings-beside-a-compaction) found another wrong yes**, which needs the store to be put back twice. It found nothing that a thief can do to a sound disk. Its two fixes came after every other run on this page, and nobody has attacked them.
+**Each of the first three rounds found a wrong yes that the one before had missed.** [The fourth](../checks/attacks.md#the-last-three-fixes) found none, and no revocation kept out, in 150,175 calls to wiped devices and over 10,000 meetings. It was narrow: one process, and a sound disk.
+**[The fifth](../checks/attacks.md#the-second-copys-checkpoint-and-meetings-beside-a-compaction) found another wrong yes**, which needs the store to be put back twice. It found nothing that a thief can do to a sound disk. Its two fixes came after every other run on this page, and nobody has attacked them.
 
-The third also matched the 38 findings against the first two designs to tests that still pass: [thirteen](../blind-spots.md#what-broke-the-first-design) are listed with the promises, and most others are in `tests/thieves/`. It did not run the old scripts, which speak earlier protocols. Three have no such test:
+The third also matched the 38 findings against the first two designs to tests that still pass: [thirteen](../decisions/blind-spots.md#what-broke-the-first-design) are listed with the promises, and most others are in `tests/thieves/`. It did not run the old scripts, which speak earlier protocols. Three have no such test:
 two rosters that shared 160 bits of a hash (all 256 are now compared), a network with few regions that fills up (a limit, in the field guide), and an unchecked call with the name of the checked one (it is renamed).
 
 ## A new user

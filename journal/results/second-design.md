@@ -139,4 +139,4 @@ One run each, with audits, on a machine loaded to two or three times its cores. 
 | `floods`, its four floods side by side | `37ea74b` | enrollments, sybils and rosters pass. **Revocations fail in 3 meetings**, which were cut at 2 s before all honest facts had crossed. Every revocation was in force within 7.3 round trips |
 
 With 60,000 junk revocations `37ea74b` passes, in 1.5 to 1.7 s. The likely cause of the step back is that a span which must be divided now waits for room
-([one-reconciler](../one-reconciler.md)), so the honest facts in the flooder's own region are found late. That was not confirmed at full size.
+([one-reconciler](../decisions/one-reconciler.md)), so the honest facts in the flooder's own region are found late. That was not confirmed at full size.

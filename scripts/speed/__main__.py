@@ -2,7 +2,7 @@
 
     python3 scripts/speed prepare CHECKOUT    build it and its worlds. Also do this checkout, whose lab supplies links
     python3 scripts/speed measure CHECKOUT    print each figure, with its target in brackets
-    python3 scripts/speed page                write results/README.md and its plots from the data there
+    python3 scripts/speed page                write bench/results/README.md and its plots from the data there
 
 Measuring needs Linux and `cc`, and the page needs matplotlib. A wrong answer gives exit code 1, and a missed target does
 not. Worlds are kept in the checkout's target/compare/cache, or where MEETSYNC_LAB_CACHE says.
@@ -31,7 +31,7 @@ def arguments() -> argparse.ArgumentParser:
         step.add_argument("--facts", type=int, default=FULL_WORLD, metavar="N", help="the targets are for %(default)s")
     names = [*ROUNDS, *(name for groups in ROUNDS.values() for name in groups)]
     measuring.add_argument("--only", nargs="+", choices=names, default=list(ROUNDS), metavar="NAME", help="rounds or groups")
-    measuring.add_argument("--record", type=Path, metavar="FILE", help="add a line for each group, as in results/runs.jsonl")
+    measuring.add_argument("--record", type=Path, metavar="FILE", help="add a line for each group, as in bench/results/runs.jsonl")
     measuring.add_argument("--commit", help="for a checkout that has no .git")
     measuring.add_argument("--machine", default=platform.node(), metavar="NAME", help="what the record calls this machine")
     steps.add_parser("page")

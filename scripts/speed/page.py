@@ -1,4 +1,4 @@
-"""Writes results/README.md: the words of page.template, and tables of the data in results/."""
+"""Writes bench/results/README.md: the words of page.template, and tables of the data in bench/results/."""
 
 import json
 import re
@@ -15,7 +15,7 @@ from figures import AGES, BY_NAME, DEVICE, DIFFERENCES, JOBS, MEETINGS, MEMORY, 
 from runs import Runs, Series
 from stage import HOME
 
-RESULTS = HOME / "results"
+RESULTS = HOME / "bench/results"
 
 
 def table(head: list[str], rows: Iterable[list[str]]) -> str:

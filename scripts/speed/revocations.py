@@ -20,7 +20,7 @@ ROUND_TRIP_S, MEETING_S = 0.05, 3
 
 
 def play(stage: Stage, name: str, fsync_ms: int = 0) -> Rows:
-    """One of scenarios/, shortened as `scripts/compare play --quick` does."""
+    """One of bench/scenarios/, shortened as `scripts/compare play --quick` does."""
     parts, speed = COMPARE["parts_of"](name, as_written=False, quick=True)
     run, program = stage.out / name, stage.program_on_flash(fsync_ms) if fsync_ms else None
 

@@ -1,4 +1,4 @@
-"""The raw data of results/runs.jsonl, and which of its runs the page shows."""
+"""The raw data of bench/results/runs.jsonl, and which of its runs the page shows."""
 
 import json
 from dataclasses import dataclass

@@ -18,7 +18,7 @@ pub struct Config {
     pub listen: Address,
     // Off if the file lacks the line, so that no device announces itself unasked; a new folder's file turns it on.
     // Turn it on wherever peers share a local network. Among 16 daemons that found each other, a revocation was in
-    // force on all in 66 to 105 ms. See journal/peers-and-console.md.
+    // force on all in 66 to 105 ms. See journal/decisions/peers-and-console.md.
     pub find_peers: bool,
     /// Each is read as an [`Address`] by the daemon, so that a slip in one does not keep it from the others.
     pub peers: Vec<String>,
@@ -32,7 +32,7 @@ pub struct Config {
     #[serde(with = "or_off")]
     pub bulletin_every: Option<Duration>,
     // Off by default, since it also refuses an honest team that has been cut off for longer. It bounds how long a
-    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/bulletins.md.
+    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/decisions/bulletins.md.
     #[serde(with = "or_off")]
     pub news_within: Option<Duration>,
     #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
@@ -53,7 +53,7 @@ pub struct Config {
     /// Empty if there is no radio.
     // Off by default, since it needs a modem. Set it on a device that has one. Simulated, 25 long-range radios bring
     // a revocation to 99% in 4.7 hours instead of 4.8, or 3.9 if it is signed beside one. Nothing has been on the
-    // air. See journal/datagrams.md.
+    // air. See journal/decisions/datagrams.md.
     pub kiss_port: String,
     pub kiss_baud: u32,
     pub kiss_callsign: Callsign,

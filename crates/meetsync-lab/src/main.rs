@@ -88,7 +88,7 @@ struct Paths {
     cache: Option<PathBuf>,
     /// Give each device's process a disk that takes this long to flush. A phone's takes about 10
     // Off by default, since it needs Linux and a C compiler. It shows syncs that stand in a row, which a server's disk
-    // hides: use it for any figure that is meant for phones. See journal/measuring-speed.md.
+    // hides: use it for any figure that is meant for phones. See journal/decisions/measuring-speed.md.
     #[arg(long, global = true, value_name = "MS")]
     fsync_ms: Option<u16>,
 }

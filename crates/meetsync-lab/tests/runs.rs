@@ -63,7 +63,7 @@ impl Lab {
 }
 
 fn shipped(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.jsonl"))
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../bench/scenarios/{name}.jsonl"))
 }
 
 #[test]

@@ -54,8 +54,8 @@ fn worlds_of_any_size_are_valid_and_always_the_same() {
 fn the_catalog_gives_the_answers_of_the_plain_model() {
     let random = &mut Random::seed_from_u64(1);
     for text in [
-        include_str!("../../../scenarios/every-event.jsonl"),
-        include_str!("../../../scenarios/revocation-forms.jsonl"),
+        include_str!("../../../bench/scenarios/every-event.jsonl"),
+        include_str!("../../../bench/scenarios/revocation-forms.jsonl"),
     ] {
         let mut script = Script::outline(&Scenario::parse(text).unwrap(), 1.0).unwrap();
         let bytes = script.catalog.sign_batch(script.catalog.end()).unwrap();

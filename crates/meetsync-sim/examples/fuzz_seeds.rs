@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
-    let corpus = PathBuf::from(env::args().nth(1).unwrap_or("fuzz/corpus".into()));
+    let corpus = PathBuf::from(env::args().nth(1).unwrap_or("verification/fuzz/corpus".into()));
     for target in &meetsync_sim::fuzzing::TARGETS {
         let folder = corpus.join(target.name);
         fs::create_dir_all(&folder)?;

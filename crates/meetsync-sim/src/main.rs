@@ -36,7 +36,7 @@ struct Options {
     at_home: bool,
     /// Have roots and coordinators sign bulletins, and callers demand them.
     // Off by default, so that saved seeds keep their stories. It reaches the rules on bulletins (gain not measured): use
-    // it too when those change. See journal/bulletins.md.
+    // it too when those change. See journal/decisions/bulletins.md.
     #[arg(long, conflicts_with_all = ["wide_damage", "at_home"])]
     bulletins: bool,
     /// As --at-home, on phones: their second disks are never restored, and kills and boots aim at the note at rest.

@@ -1,4 +1,4 @@
-//! Prints what one signature costs to check, alone and in batches: the table in `journal/signatures.md`.
+//! Prints what one signature costs to check, alone and in batches: the table in `journal/decisions/signatures.md`.
 
 use std::time::Instant;
 

@@ -18,7 +18,7 @@ Its 8 cores were shared with other work, and 72% busy at the median. Here are [a
 | processor time for each side of a meeting | **104 ms** | 40 |
 | unshared disk without junk: median, 99th percentile, most | 1.0, 8.3, **23.4 MB**. Begun on `867e3b94`, 69 at the median | 20 |
 
-The machine [stalled for 100 s](../../larger-fleet.md#the-run-of-3000), ten minutes after the devices had started. With that mended, [the same schedule met all five checks](../../larger-fleet.md#the-second-run).
+The machine [stalled for 100 s](../../decisions/larger-fleet.md#the-run-of-3000), ten minutes after the devices had started. With that mended, [the same schedule met all five checks](../../decisions/larger-fleet.md#the-second-run).
 
 With this run's costs, a simulated week of 40,000 devices (`fleet simulate --costs 3000-devices/costs.json --whole ...`):
 
@@ -74,7 +74,7 @@ The first two schedules had been played once before, at `499a6a3`, with the same
 | the same, in the lab | 10.3; 17.9 | |
 
 The lab's own time rose by the same 1.7 times, so the second set of machines was probably slower, and the two are not a fair comparison of speed.
-The first run on 10 machines also reported a broken promise, which was [the judge's mistake](../../fleet.md#who-decides-when-a-meeting-starts).
+The first run on 10 machines also reported a broken promise, which was [the judge's mistake](../../decisions/fleet.md#who-decides-when-a-meeting-starts).
 
 ## The misses
 
@@ -82,10 +82,10 @@ The first run on 10 machines also reported a broken promise, which was [the judg
   Of the 77 meetings without a link, 76 were between machine 49 and the other side of the partition, and all fell in the minute after it was healed.
   So that machine probably stayed cut off for longer, but we did not confirm it. They count as misses, and the run was not repeated.
 - The other 7, and all 3 on 10 machines, had a carrier whose own meeting was still under way. Links came up as much as 5.6 s late.
-- **A piece of the flood outlives its revocation**, since in that design [a piece too small to look like a flood travelled](../../floods.md#limits). The average
+- **A piece of the flood outlives its revocation**, since in that design [a piece too small to look like a flood travelled](../../decisions/floods.md#limits). The average
   device ended with 576 of the million facts among 4,000 devices (363 in the first run), 955 among 2,000 and 3,105 among 400.
   The flood is a mild test here: its thief has only a few meetings before it is revoked.
-- A device's own memory rose from 1.6 to 8.7 MiB and had not levelled off. Its caches were still filling: [over 8,000 meetings](../../budget.md#does-memory-level-off) it stays at 13 to 16 MiB from the 250th on.
+- A device's own memory rose from 1.6 to 8.7 MiB and had not levelled off. Its caches were still filling: [over 8,000 meetings](../../decisions/budget.md#does-memory-level-off) it stays at 13 to 16 MiB from the 250th on.
 
 ## How many one machine holds
 

@@ -46,12 +46,12 @@ pub struct ToSign {
     /// Adds this key's chain and the team's roster, for a verifier that may lack them.
     // Off by default, since most verifiers hold those facts and the request grows. It saves a verifier that lacks
     // them from waiting for them (gain not measured): use it for a key or a roster that is new. See
-    // journal/signed-requests.md.
+    // journal/decisions/signed-requests.md.
     #[serde(default)]
     pub carry: bool,
     /// Adds the latest bulletin that clears this key, for a verifier that demands a recent one.
     // Off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is behind the
-    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/bulletins.md.
+    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/decisions/bulletins.md.
     #[serde(default)]
     pub carry_bulletin: bool,
 }

@@ -31,7 +31,7 @@ pub struct SuccessorConsentRequest {
     #[serde(default)]
     pub owner_agrees: bool,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }

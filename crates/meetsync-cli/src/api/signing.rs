@@ -18,7 +18,7 @@ pub struct ConsentRequest {
     #[serde(default)]
     pub owner_agrees: bool,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -39,7 +39,7 @@ pub struct EnrollRequest {
     #[serde(default)]
     pub allowance_mb: u32,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
     /// A team whose roster may list the key already, though it is a new one.
@@ -86,7 +86,7 @@ pub struct AllowanceRequest {
     /// In millions of bytes.
     pub allowance_mb: u32,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -107,7 +107,7 @@ pub struct RosterRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub confirmed: Vec<Key>,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }

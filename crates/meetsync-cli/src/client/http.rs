@@ -1,5 +1,5 @@
 //! As much HTTP/1.1 as the daemon speaks: every body has a length, and connections stay open.
-//! `journal/fleet.md` says why no crate's client is used.
+//! `journal/decisions/fleet.md` says why no crate's client is used.
 
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;

@@ -149,7 +149,7 @@ fn a_real_device_takes_its_welcome_and_the_label_that_it_asked_for() {
     assert!(tablet.plain(&["status"]).stdout.contains(r#"["Вера" in north]"#));
 }
 
-/// The figures of `journal/fleet-tools.md`.
+/// The figures of `journal/decisions/fleet-tools.md`.
 #[test]
 #[ignore = "a measurement: run it with --ignored --nocapture"]
 fn forty_thousand() {

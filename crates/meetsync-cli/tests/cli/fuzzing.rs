@@ -1,4 +1,4 @@
-//! The bodies of the fuzz targets for the program's own decoders. `fuzz/main.rs` includes this file.
+//! The bodies of the fuzz targets for the program's own decoders. `verification/fuzz/main.rs` includes this file.
 
 use meetsync::fact::Label;
 use meetsync_cli::labels::{self, LabelSearch, LabelWarning};

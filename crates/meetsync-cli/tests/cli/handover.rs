@@ -64,7 +64,7 @@ fn running_devices_follow_by_themselves_and_nobody_is_locked_out() {
         assert_eq!(successor.ok(&accept)["keys"], json!([]));
         eventually(|| {
             all_meet();
-            // On each, since a revocation overtakes the copies: see `journal/handover.md`.
+            // On each, since a revocation overtakes the copies: see `journal/decisions/handover.md`.
             let is_complete =
                 |device: &Device| device.plain(&["handover", "status", &leaver_key]).exit == YES;
             [&root, &successor, &admin, &tablet].into_iter().all(is_complete)

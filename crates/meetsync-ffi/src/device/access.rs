@@ -63,9 +63,9 @@ impl Device {
     /// `carry_bulletin` adds the latest bulletin that clears this key, for a verifier that demands a recent one.
     // `carry`: off by default, since most verifiers hold those facts and the request grows. It saves a verifier that
     // lacks them from waiting for them (gain not measured): use it for a key or a roster that is new. See
-    // journal/signed-requests.md.
+    // journal/decisions/signed-requests.md.
     // `carry_bulletin`: off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is
-    // behind the meetings to catch up: use it after a refusal for `NoRecentNews`. See journal/bulletins.md.
+    // behind the meetings to catch up: use it after a refusal for `NoRecentNews`. See journal/decisions/bulletins.md.
     #[uniffi::method(default(carry = false, carry_bulletin = false))]
     pub fn sign_request(
         &self,

@@ -42,7 +42,7 @@ impl Device {
     /// travels by meetings. The key keeps its guardians, so `owner` is told of none; tell it also that the leaver can
     /// still revoke this key for ever.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(even_if_stale = false))]
     pub fn consent_to_successor(
         &self,

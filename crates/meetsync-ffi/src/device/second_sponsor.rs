@@ -23,7 +23,7 @@ impl Device {
     /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below
     /// this key. To move or to be promoted, use a fresh key instead.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(guardians = None, even_if_stale = false))]
     pub fn consent(
         &self,
@@ -40,7 +40,7 @@ impl Device {
 
     /// As `consent`, but as a text for the sponsor.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(guardians = None, even_if_stale = false))]
     pub fn request(
         &self,

@@ -13,7 +13,7 @@ impl Device {
     /// this device. `even_if_stale` is for a founder, who has nobody to meet yet. Every member can read
     /// the `label`. A key that has been enrolled before throws `KnownKey`, unless `even_if_known`.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
     // (gain not measured): use it only with its owner in front of you. See journal/bugs/bug-512-an-app-enrolls-a-known-key.md.
     #[uniffi::method(default(scope = None, even_if_stale = false, label = None, even_if_known = false))]
@@ -33,7 +33,7 @@ impl Device {
     /// Enrolls a key of this sponsor's again, so that its subtree may hold so many millions of bytes. If it
     /// has that much already, this returns the enrollment that gives it.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(even_if_stale = false))]
     pub fn raise_allowance(&self, key: Key, allowance_mb: u32, even_if_stale: bool) -> Result<Fact> {
         Ok(self.inner()?.raise_allowance(&key, allowance_mb, when_stale(even_if_stale))?.into())
@@ -47,7 +47,7 @@ impl Device {
     /// Signs the roster that replaces the one from which `basis` was read. If that has changed since, it signs
     /// nothing and throws `Changed`. It clears the flags of the `confirmed` keys, about which a person has decided.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(even_if_stale = false, confirmed = []))]
     pub fn edit_roster(
         &self,
@@ -64,7 +64,7 @@ impl Device {
     /// Signs a team's whole list of members, whatever the one in force says. Without a version, it follows the
     /// highest live one. To add or drop a member, use `edit_roster`: this could undo another's change.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[uniffi::method(default(version = None, even_if_stale = false))]
     pub fn sign_roster(
         &self,

@@ -128,7 +128,7 @@ impl Signer {
     /// Then open the same folder with `Device.open_invited`: only that holds all those revocations.
     /// Without the device it needs `last_request`, and the old key counts as an admin's, which needs a revocation of its own.
     // `give_up_key`: off by default, since an erased secret is gone for good. It goes on despite the plan's risks (no
-    // gain to measure): use it once the user has seen them. See journal/one-secret.md.
+    // gain to measure): use it once the user has seen them. See journal/decisions/one-secret.md.
     #[uniffi::method(default(
         guardians = None, name = None, old = None, device = None, last_request = None, give_up_key = false
     ))]
@@ -210,7 +210,7 @@ impl Device {
     /// `unrevoked_earlier_keys` next. Such a device becomes an admin only of a `scope` that
     /// is given, and as a subkey it acts as this device, whichever it acted as before.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
-    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
     // (gain not measured): use it only with its owner in front of you. See journal/bugs/bug-512-an-app-enrolls-a-known-key.md.
     // `even_if_revoked`: off by default, as in `read_request`. See journal/bugs/bug-754-an-app-rescues-a-revoked-key.md.

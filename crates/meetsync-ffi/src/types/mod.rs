@@ -82,7 +82,7 @@ pub struct Settings {
     pub bulletin_every: Option<Duration>,
     /// Refuses a yes for a key unless a bulletin of at most this age clears it. The device's date must then be right.
     // Off by default, since it also refuses an honest team that has been cut off for longer. It bounds how long a
-    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/bulletins.md.
+    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/decisions/bulletins.md.
     #[uniffi(default = None)]
     pub news_within: Option<Duration>,
 }

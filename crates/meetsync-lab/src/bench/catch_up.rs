@@ -35,7 +35,7 @@ pub struct Args {
     at_most: Option<NonZeroUsize>,
     /// Leave out the empty device, which takes the longest
     // Off by default, since a full run measures every case. It shortens a run (by how much was not measured): use it
-    // for a profile. See journal/processor.md.
+    // for a profile. See journal/decisions/processor.md.
     #[arg(long)]
     no_empty: bool,
 }

@@ -1,4 +1,4 @@
-//! The story of a stolen tablet, told while `scenarios/demo.jsonl` runs.
+//! The story of a stolen tablet, told while `bench/scenarios/demo.jsonl` runs.
 
 mod story;
 
@@ -11,7 +11,7 @@ use crate::report::Report;
 use crate::run::Options;
 use crate::scenario::{Outcome, Scenario};
 
-const SCENARIO: &str = include_str!("../../../../scenarios/demo.jsonl");
+const SCENARIO: &str = include_str!("../../../../bench/scenarios/demo.jsonl");
 /// The key that the scenario revokes.
 const STOLEN: &str = "d13";
 

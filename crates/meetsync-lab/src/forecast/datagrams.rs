@@ -44,7 +44,7 @@ pub struct DatagramParameters {
     pub stations: Vec<u32>,
     /// A station has each revocation as soon as it is signed, as if its signer stood beside one
     // Off by default, since most admins are not beside a station. With 25 stations it gives 3.9 hours instead of 4.7:
-    // use it to forecast for admins who are. See journal/datagrams.md.
+    // use it to forecast for admins who are. See journal/decisions/datagrams.md.
     #[arg(long)]
     pub signed_at_station: bool,
     #[arg(long, default_value_t = 1)]

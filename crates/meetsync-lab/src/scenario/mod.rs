@@ -149,7 +149,7 @@ fn a_misspelt_field_is_found_and_the_shipped_scenarios_have_none() {
 
 {"do": "meet", "a": "d0", "b": "d1", "seconds": 1, "expct": "refused", "link": {"rtt": 50}}"#;
     assert_eq!(unknown(misspelt), [(3, "expct".into()), (3, "rtt".into())]);
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/scenarios")).unwrap() {
         assert_eq!(unknown(&std::fs::read_to_string(entry.unwrap().path()).unwrap()), []);
     }
 }

@@ -1,4 +1,4 @@
-//! The bodies of the fuzz targets in `fuzz/`. They live here so that the ordinary tests run them too.
+//! The bodies of the fuzz targets in `verification/fuzz/`. They live here so that the ordinary tests run them too.
 //! Each takes any bytes, and panics if the library does or if it breaks a rule.
 
 mod beacon;

@@ -15,7 +15,7 @@ pub struct Effort {
     pub link_bytes: u64,
 }
 
-// In nanoseconds on one server core. `journal/flood-search.md` says how they were measured.
+// In nanoseconds on one server core. `journal/decisions/flood-search.md` says how they were measured.
 const CALL: u64 = 2_000;
 const READ: u64 = 750;
 const SIGNATURE: u64 = 12_000;

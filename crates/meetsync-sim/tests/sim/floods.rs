@@ -111,7 +111,7 @@ fn junk_from_a_dock_fills_an_allowance_and_no_more() {
     assert!((80.0..=100.0).contains(&taken.value), "{taken}");
 }
 
-/// Its honest facts miss their target, as `journal/flood-search.md` reports.
+/// Its honest facts miss their target, as `journal/decisions/flood-search.md` reports.
 #[test]
 fn a_revocation_below_thieves_crosses_although_their_junk_is_spread_thin() {
     let case = serde_json::from_str(include_str!("junk-spread-thin.json")).unwrap();

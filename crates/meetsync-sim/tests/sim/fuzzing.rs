@@ -29,7 +29,7 @@ fn every_target_survives_its_seeds_and_some_mutants() {
 #[test]
 fn old_findings_stay_fixed() {
     let entries = |folder: &Path| fs::read_dir(folder).unwrap().map(Result::unwrap);
-    for target in entries(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/found")) {
+    for target in entries(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verification/fuzz/found")) {
         for input in entries(&target.path()) {
             run(target.file_name().to_str().unwrap(), &fs::read(input.path()).unwrap());
         }

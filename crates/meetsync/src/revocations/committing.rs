@@ -6,7 +6,7 @@
 //! | only new revocations | the log, both files of the home, and the store's seal. They are then in force | the head, the second copy, and the second seal |
 //! | revocations and more | the log, and the store's seal | the head, the second copy, and the second seal |
 //!
-//! `journal/syncs.md` argues for each sync that is left out, and for the order of the others.
+//! `journal/decisions/syncs.md` argues for each sync that is left out, and for the order of the others.
 
 use std::sync::Arc;
 

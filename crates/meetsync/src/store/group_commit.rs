@@ -2,7 +2,7 @@
 //!
 //! A transaction that has ended joins a **group**, and gives up the commit lock. The next begins on that group's view, which
 //! no reader sees yet. Groups are written in order, each by the first of its callers to find the way free, so no thread
-//! is kept for it. If one fails, so do all that were built on it. `journal/syncs.md` has the reasons.
+//! is kept for it. If one fails, so do all that were built on it. `journal/decisions/syncs.md` has the reasons.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -2,7 +2,7 @@
 //!
 //! That is their digest, and a queue of the **unmarked** ones: a key joins it when it is revoked and gets no mark, and
 //! whenever a mark of it is retired. So every revoked key without a live enrollment is in the queue, or has a mark that
-//! the backlog has yet to retire. `journal/revoked-keys-in-the-index.md` has the reasons.
+//! the backlog has yet to retire. `journal/decisions/revoked-keys-in-the-index.md` has the reasons.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Edits that the roster in force has undone. `journal/roster-edits.md` has the reasons.
+//! Edits that the roster in force has undone. `journal/decisions/roster-edits.md` has the reasons.
 //!
 //! A key is flagged if that roster contradicts the highest live [edit](crate::fact::RosterEdit) that names it. A key that
 //! has only taken the place of its device's earlier keys answers for the edits that name those.

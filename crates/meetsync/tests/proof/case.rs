@@ -1,4 +1,4 @@
-//! A case as `proof/cases/generate.ml` prints it. Keys are numbers, and a fact is named by its place in the list.
+//! A case as `verification/proof/cases/generate.ml` prints it. Keys are numbers, and a fact is named by its place in the list.
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};

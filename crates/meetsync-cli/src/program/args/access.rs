@@ -26,12 +26,12 @@ pub struct Sign {
     /// Add this key's chain and the team's roster, for a verifier that may lack them
     // Off by default, since most verifiers hold those facts and the request grows. It saves a verifier that lacks
     // them from waiting for them (gain not measured): use it for a key or a roster that is new. See
-    // journal/signed-requests.md.
+    // journal/decisions/signed-requests.md.
     #[arg(long)]
     pub carry: bool,
     /// Add the latest bulletin that clears this key, for a verifier that demands a recent one
     // Off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is behind the
-    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/bulletins.md.
+    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/decisions/bulletins.md.
     #[arg(long)]
     pub carry_bulletin: bool,
 }
@@ -89,12 +89,12 @@ pub struct KeyArgs {
     pub erase: Option<super::KeyName>,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/one-secret.md.
+    // script whose input has been checked. See journal/decisions/one-secret.md.
     #[arg(long, short, requires = "erase")]
     pub yes: bool,
     /// With --yes: erase it even if it is a trusted admin's
     // Off by default, since an erased secret is gone for good. It lets a script erase such a key (no gain to measure):
-    // use it once the device's present key is enrolled. See journal/one-secret.md.
+    // use it once the device's present key is enrolled. See journal/decisions/one-secret.md.
     #[arg(long, requires = "yes")]
     pub give_up_key: bool,
     /// Print it as OpenSSH writes a public key

@@ -63,7 +63,7 @@ pub struct Join {
     pub guardians: ChosenGuardians,
     /// With --yes: erase the present key even if it is or may be an admin's, or the sponsor is not known to be trusted
     // Off by default, since an erased secret is gone for good, and the request may be refused. It lets a script move
-    // such a device (no gain to measure): use it once the sponsor has agreed. See journal/one-secret.md.
+    // such a device (no gain to measure): use it once the sponsor has agreed. See journal/decisions/one-secret.md.
     #[arg(long, requires = "yes")]
     pub give_up_key: bool,
     /// For the console: a hash of the subkeys that its page has shown, and the risks
@@ -71,7 +71,7 @@ pub struct Join {
     pub shown: Option<(FactId, Vec<MoveRisk>)>,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -112,7 +112,7 @@ pub struct Enroll {
     pub no_team: bool,
     /// Also revoke its device's earlier keys, as far as this device is above them and they are no admin's
     // Off by default, since a revocation is final, and a restored device may not know that its key was an admin's. It
-    // saves a `revoke` for each (no gain to measure): use it in a script that moves members. See journal/one-secret.md.
+    // saves a `revoke` for each (no gain to measure): use it in a script that moves members. See journal/decisions/one-secret.md.
     #[arg(long)]
     pub revoke_earlier: bool,
     /// The key's nickname on this device [default: the one in the request]
@@ -120,7 +120,7 @@ pub struct Enroll {
     pub name: Option<Nickname>,
     /// Sign although this device may have missed a revocation, as a founder with nobody to meet must
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Rescue a device whose own key was revoked, and that is back in safe hands
@@ -136,7 +136,7 @@ pub struct Enroll {
     pub even_if_known: bool,
     /// Do not ask first. In a rescue, this signs the successor roster too
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -169,7 +169,7 @@ pub struct Revoke {
     pub for_later: bool,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -183,7 +183,7 @@ pub struct Export {
     pub file: Option<PathBuf>,
     /// Only the latest revocations of admins and devices. The usual one fits in a LoRa packet
     // Off by default, since it leaves out all other facts. The usual revocation is then 226 bytes, against 1.24 GiB
-    // for 3.8 million facts: use it for a code or a packet radio. See journal/admin-tools.md.
+    // for 3.8 million facts: use it for a code or a packet radio. See journal/decisions/admin-tools.md.
     #[arg(long)]
     pub urgent: bool,
     /// Only this key's revocation

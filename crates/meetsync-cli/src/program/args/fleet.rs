@@ -57,12 +57,12 @@ pub struct Batch {
     pub welcomes: Option<PathBuf>,
     /// Sign although this device may have missed a revocation or a newer roster
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
 }
@@ -98,12 +98,12 @@ pub struct HandoverConsent {
     pub from: Option<KeyName>,
     /// Consent although this device may have missed the successor's revocation
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
-    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -149,7 +149,7 @@ pub struct Plan {
     pub seen: Option<Basis>,
     /// Do not ask first. It refuses a plan with a key or a roster, which only a person can judge
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
-    // script whose input has been checked. See journal/admin-tools.md.
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
 }

@@ -12,7 +12,7 @@ use super::describe::{self, MAX_SHOWN};
 use crate::failure::Result;
 
 const MB: u64 = 1_000_000;
-/// A fact every second day, at the 481 bytes that one costs in teams of 16: see `journal/honest-teams.md`.
+/// A fact every second day, at the 481 bytes that one costs in teams of 16: see `journal/decisions/honest-teams.md`.
 const BYTES_PER_DEVICE_AND_YEAR: u64 = 88_000;
 
 /// What a new admin's allowance lasts for, on devices with the default settings. `key` is as it would be typed.

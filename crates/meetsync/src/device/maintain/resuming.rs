@@ -2,7 +2,7 @@
 //!
 //! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the seals, the log and
 //! all that the device knows itself to lack, and is dropped unless the start finds the same. `ingest/note.rs` keeps the file
-//! away while anything arrives, and `journal/resuming.md` has the reasons.
+//! away while anything arrives, and `journal/decisions/resuming.md` has the reasons.
 
 use std::sync::Arc;
 use std::time::Duration;

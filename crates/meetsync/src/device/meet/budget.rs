@@ -1,4 +1,4 @@
-//! The memory and the processor time that all of a device's meetings share. `journal/budget.md` has the
+//! The memory and the processor time that all of a device's meetings share. `journal/decisions/budget.md` has the
 //! reasons.
 //!
 //! Both are shared fairly down the tree, so a thief's many keys count as one, and all peers that are not

@@ -21,7 +21,7 @@ pub enum WhenStale {
     /// A network's founder has nobody to meet yet.
     // Off by default wherever it is offered, as `even_if_stale`, since the signer may have missed a revocation or a
     // newer roster. It lets a device sign without a meeting (gain not measured). Use it for a founder, or when no
-    // peer can be reached and the signature cannot wait. It has no journal entry of its own; journal/agreement.md
+    // peer can be reached and the signature cannot wait. It has no journal entry of its own; journal/decisions/agreement.md
     // says what stale means.
     SignAnyway,
 }

@@ -1,5 +1,5 @@
 //! A second sketch of the marks, which leaves out the **crowds**: the subtrees that most of the latest revocations came
-//! from, if they have more than can be named. `journal/live-thief.md` has the reasons.
+//! from, if they have more than can be named. `journal/decisions/live-thief.md` has the reasons.
 //!
 //! While a flood of revocations goes round, no announced sketch can be decoded, and every meeting would have to find the
 //! same subtree again. A crowd is only a guess at where the difference lies. It changes the order of the work, and never

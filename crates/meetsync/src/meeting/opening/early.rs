@@ -1,4 +1,4 @@
-//! Reads the revocations of an announcement before its tag has come. `journal/reading-early.md` has the reasons.
+//! Reads the revocations of an announcement before its tag has come. `journal/decisions/reading-early.md` has the reasons.
 //!
 //! They lead the frame, and each proves itself, so they need not wait for the sketch behind them. But until the tag
 //! anyone on the link may have changed them. So they are read once, only valid revocations of trusted keys have any

@@ -1,4 +1,4 @@
-//! The frames that are sent at link-up, alongside the handshake. `journal/announcements.md` has the reasons.
+//! The frames that are sent at link-up, alongside the handshake. `journal/decisions/announcements.md` has the reasons.
 //!
 //! Each side sends an **announcement** before it has received anything. It is encrypted under the members'
 //! secret and a fresh nonce, and has a fixed size, so an outsider learns nothing from it. The dialer then

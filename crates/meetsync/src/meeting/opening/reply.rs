@@ -1,5 +1,5 @@
 //! The reply to the peer's announcement: the revocations that it lacks beyond the five that it was announced.
-//! `journal/many-revocations.md` has the reasons.
+//! `journal/decisions/many-revocations.md` has the reasons.
 //!
 //! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest. No such guess
 //! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that

@@ -2,7 +2,7 @@
 //!
 //! The follower sizes its sketch for the difference at the time of the question. A busy leader has changed by
 //! the time the answer arrives, so every sketch would be too short. But the leader knows what has changed,
-//! and guesses that the follower lacks exactly that. `journal/depot.md` has the figures.
+//! and guesses that the follower lacks exactly that. `journal/decisions/depot.md` has the figures.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! How the follower describes a difference in few bytes. `journal/sketches.md` has the reasons.
+//! How the follower describes a difference in few bytes. `journal/decisions/sketches.md` has the reasons.
 //!
 //! A sketch costs about 17 bytes for each differing item. But what one side lacks is mostly what reached the
 //! other last. So the other side guesses that, and the sketch only has to correct the guess.

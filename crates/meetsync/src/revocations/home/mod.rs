@@ -6,7 +6,7 @@
 //!
 //! Of a revocation that has no room it keeps the key's name. Such a key is doubted (`doubts`), and so is one whose
 //! revocation the store cannot take. A device is **well** once every key in its home is revoked or doubted. Until then it
-//! answers nothing. `journal/home.md` has the reasons.
+//! answers nothing. `journal/decisions/home.md` has the reasons.
 
 mod applying;
 mod contents;

@@ -2,7 +2,7 @@
 //!
 //! A store that has lost a revocation trusts the thief again, and so would believe the thief that nothing is
 //! missing. So whenever the store may have lost anything, the copy's revocations are restored before the
-//! device answers or meets. `journal/keeping.md` has the reasons.
+//! device answers or meets. `journal/decisions/keeping.md` has the reasons.
 
 pub(super) mod appending;
 mod checking;

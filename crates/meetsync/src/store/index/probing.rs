@@ -2,7 +2,7 @@
 //!
 //! Nearly all of them find nothing, and a large table has no Bloom filter on disk to say so. So once a run of batches has
 //! searched it so often that reading its keyspace whole would have been as cheap, it gets a **temporary filter**. Those
-//! last only while some batch or meeting is under way, so an idle device has none. `journal/bulk-path.md` has the figures.
+//! last only while some batch or meeting is under way, so an idle device has none. `journal/decisions/bulk-path.md` has the figures.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};

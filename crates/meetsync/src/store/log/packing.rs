@@ -3,7 +3,7 @@
 //!
 //! Thousands of records can refer to one enrollment of an admin or a device. So its record also has a
 //! **card**, a second copy of all that they need from it, and the index has a third, the **spare card**, which
-//! a card file repeats. A revocation refers to nothing, so it is lost only with its own bytes. `journal/packing.md` has the reasons.
+//! a card file repeats. A revocation refers to nothing, so it is lost only with its own bytes. `journal/decisions/packing.md` has the reasons.
 
 use std::borrow::Cow;
 

@@ -1,5 +1,5 @@
 //! The revocation of a trusted key crosses whatever else does not. An independent check got a wrong yes in each of
-//! these ways from an earlier design (`journal/revocations.md`). All have the default settings.
+//! these ways from an earlier design (`journal/decisions/revocations.md`). All have the default settings.
 
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role};

@@ -75,7 +75,7 @@ enum ConsoleAction {
         team: Option<Scope>,
         new_team: bool,
         // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not
-        // measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+        // measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
         even_if_stale: bool,
         // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
         // measured): use it only with the tablet in your hands. See
@@ -91,7 +91,7 @@ enum ConsoleAction {
         ticket: String,
         leaver: Key,
         // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not
-        // measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+        // measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
         even_if_stale: bool,
     },
     Petition {

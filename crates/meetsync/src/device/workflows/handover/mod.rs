@@ -1,4 +1,4 @@
-//! Hands a leaving admin's keys over to a successor, with no new keys. `journal/handover.md` has the reasons.
+//! Hands a leaving admin's keys over to a successor, with no new keys. `journal/decisions/handover.md` has the reasons.
 //!
 //! A fact is live only while its whole chain is. So the successor enrolls the keys directly below the leaver,
 //! and then each key below signs its own facts again under the new chain. The copies say exactly what the

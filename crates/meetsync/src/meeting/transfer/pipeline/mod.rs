@@ -1,5 +1,5 @@
 //! The slow work on a peer's facts, as jobs that any thread may do: unpacking, checking and committing.
-//! `journal/receiving-pipeline.md` has the reasons.
+//! `journal/decisions/receiving-pipeline.md` has the reasons.
 //!
 //! The meeting queues messages and takes back results, in the same order. Between the two, batches are unpacked one
 //! after another, checked side by side, and committed together: whatever is checked while one commit runs goes into

@@ -1,1 +1,0 @@
-"""Drills that need real power losses. See checker/README.md."""

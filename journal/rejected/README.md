@@ -1,0 +1,13 @@
+# Rejected designs
+
+Each entry is a design that was modelled or built, and why it is not in the product.
+
+| entry | its subject |
+| --- | --- |
+| [three-ways](three-ways.md) | A simpler wire has one room for unknown keys, and one flood fills it on every device |
+| [permanent-marks](permanent-marks.md) | If marks outlast a fall, a revoked thief's junk travels again, and a wrong yes remains |
+| [alarms](alarms.md) | An alarm for a dropped revocation silences a phone, or ends too soon |
+| [removals](removals.md) | Removals that veto a roster arm thieves, and leave 45% of the yeses for removed members |
+| [self-revocation](self-revocation.md) | Whoever photographs a request could revoke the device's old keys |
+| [anchor](anchor.md) | A stamp outside the backup is less safe on plain Linux than the rules for witnesses |
+| [bulletin-chain](bulletin-chain.md) | An hourly chain of bulletins arrives slowly, and one lost link ends it |

@@ -1,0 +1,1 @@
+"""Drills that need real power losses. See verification/checker/README.md."""
