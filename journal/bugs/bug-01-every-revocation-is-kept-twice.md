@@ -1,5 +1,7 @@
 # Bug 1: one fault brought a revoked key back
 
+Status: fixed up to the spare's bounds (bug 2)
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2: a declined revocation was forgotten at a restart
 
+Status: open (wrong yes). A full disk keeps about 98,000 names of revoked keys. A further key can be trusted.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
+Status: open (wrong yes). Past 256 by one signer, a revocation that a full subtree had no place for stops a yes for only one period.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4: damage to one enrollment destroyed facts whose own bytes were sound
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5: a repair left an enrollment with one copy
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 6: one flipped bit destroyed the only copy of a fact
 
+Status: open (loss). `provision` gives up a sector that might return. No test shows it.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

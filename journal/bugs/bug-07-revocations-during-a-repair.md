@@ -1,5 +1,7 @@
 # Bug 7: revocations that came during a repair were forgotten
 
+Status: fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

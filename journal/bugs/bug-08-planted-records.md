@@ -1,5 +1,7 @@
 # Bug 8: a thief's fact passed for records of the log
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

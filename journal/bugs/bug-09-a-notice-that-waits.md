@@ -1,5 +1,7 @@
 # Bug 9: a notice that waits for its chain revoked nothing
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

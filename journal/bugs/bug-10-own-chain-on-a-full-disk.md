@@ -1,5 +1,7 @@
 # Bug 10: a device on a nearly full disk lacked its own chain
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 100: a device caught up before the orphans had crossed
 
+Status: fixed
+
 **Found by:** the history checker, on the fix of bug 13 before it landed.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 101: an orphan that a full disk declined was forgotten
 
+Status: fixed
+
 **Found by:** reading the fix of bug 13 beside the spare.
 
 ## How it showed

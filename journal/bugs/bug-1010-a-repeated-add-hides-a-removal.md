@@ -1,5 +1,7 @@
 # Bug 1010: a repeated `roster add` hid another admin's removal
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1011: `roster sign` with an old list undid a removal unflagged
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1012: a removed device came back unflagged under its earlier key
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed

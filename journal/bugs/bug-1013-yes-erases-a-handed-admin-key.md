@@ -1,5 +1,7 @@
 # Bug 1013: `rescue --yes` erased the key of an admin who had been handed over
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed

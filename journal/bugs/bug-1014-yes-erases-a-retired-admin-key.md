@@ -1,5 +1,7 @@
 # Bug 1014: `key --erase --yes` erased a trusted admin's secret
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1015: a request without its trail hides the earlier key
 
+Status: open (wrong yes). A cut trail hides an app's earlier key from every admin, unless the app calls `pass_on_earlier_keys`. No test shows it.
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed

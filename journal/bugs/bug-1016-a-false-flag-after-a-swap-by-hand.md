@@ -1,5 +1,7 @@
 # Bug 1016: a swap by hand raises a false flag at the next move
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes. It was never released.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1017: the API enrolls the request of a revoked key
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
 ## How it showed

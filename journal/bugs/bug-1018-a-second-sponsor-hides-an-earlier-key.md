@@ -1,5 +1,7 @@
 # Bug 1018: a second sponsor hides an earlier key
 
+Status: fixed
+
 **Found by:** [the stories](../decisions/one-secret.md#the-stories), at seed 9110018.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1019: a handover waits for a key that has nothing to follow
 
+Status: fixed
+
 **Found by:** [the stories](../decisions/one-secret.md#the-stories), at seed 9110004.
 
 ## How it showed

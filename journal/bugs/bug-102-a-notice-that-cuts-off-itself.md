@@ -1,5 +1,7 @@
 # Bug 102: a notice that cut off only itself was not forgiven within its commit
 
+Status: fixed
+
 **Found by:** the simulator, in 2 of 10,000 fresh seeds.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1020: a repeated addition is undone with no flag
 
+Status: fixed
+
 **Found by:** [the stories](../decisions/one-secret.md#the-stories), at seeds 9103025 and 9106005.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 103: one thief's word still counts twice
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 17, with real processes.
 
 ## How it showed

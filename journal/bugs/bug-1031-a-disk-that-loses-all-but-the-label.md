@@ -1,5 +1,7 @@
 # Bug 1031: a revocation that a disk loses in both folders leaves no doubt
 
+Status: fixed
+
 **Found by:** an independent check of the restated tests. The spare survived the like, so this is a regression, though a narrow one.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 104: four fresh seeds fail
 
+Status: fixed
+
 **All four were mistakes of the simulator.** **Found by:** the simulator, in 4 of 12,000 fresh seeds, at `b311854d`. None shows a yes for a revoked key.
 
 | seed | check | cause | |

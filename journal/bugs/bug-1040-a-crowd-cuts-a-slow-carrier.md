@@ -1,5 +1,7 @@
 # Bug 1040: a crowd cuts a slow carrier before it is heard
 
+Status: fixed
+
 **Found by:** an independent check of the fix for [bug 932](bug-932-a-crowd-cuts-its-own-carriers.md).
 
 ## How it showed

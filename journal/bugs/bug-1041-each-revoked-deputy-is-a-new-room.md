@@ -1,5 +1,7 @@
 # Bug 1041: each deputy that a thief revokes is a new room for orphans
 
+Status: fixed
+
 **Found by:** an independent check of the fix for [bug 314](bug-314-a-cut-off-carriers-teammate.md). No release had it.
 
 ## How it showed

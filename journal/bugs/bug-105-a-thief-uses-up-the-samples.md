@@ -1,5 +1,7 @@
 # Bug 105: one thief used up what a meeting sends into all full subtrees
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 3 and 16.
 
 ## How it showed

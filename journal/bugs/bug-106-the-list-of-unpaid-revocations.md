@@ -1,5 +1,7 @@
 # Bug 106: a revocation that waited for its key was lost with one file, or pushed out by its thief
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 3.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 107: the recorder provisioned a device that a meeting could have confirmed
 
+Status: fixed
+
 **Found by:** `test_endings.py`, which failed now and then.
 
 ## How it showed

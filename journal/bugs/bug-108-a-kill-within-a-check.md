@@ -1,5 +1,7 @@
 # Bug 108: the simulator's healing did not start a device that had died unseen
 
+Status: fixed
+
 **Found by:** 2,000 fresh seeds, during an independent check of the judges.
 
 ## How it showed

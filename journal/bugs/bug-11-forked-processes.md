@@ -1,5 +1,7 @@
 # Bug 11: a forked process went on using the device
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 110: one fault of the spare brought revoked keys back
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 2 and 7.
 
 ## How it showed

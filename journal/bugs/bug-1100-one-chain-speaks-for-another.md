@@ -1,5 +1,7 @@
 # Bug 1100: a handover waits for a key whose other sponsor was handed over
 
+Status: fixed
+
 **Found by:** [the stories](../decisions/one-secret.md#the-stories), as "never follows". Seed 9205010 failed again in four of six runs, and 9209049 in one of six.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1101: a failed read beside a peer's chain passes for a full disk
 
+Status: fixed
+
 **Found by:** the simulator, as `Room`, at seed 911002937.
 
 ## How it showed

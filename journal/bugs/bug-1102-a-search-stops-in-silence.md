@@ -1,5 +1,7 @@
 # Bug 1102: the search for earlier keys stops in silence
 
+Status: fixed
+
 **Found by:** reading the caps.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1103: the API gives a rescued admin her sponsor's scope
 
+Status: fixed
+
 **Found by:** comparing the API with the program.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 111: declaring a moved folder current brought revoked keys back
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 2.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 112: a thief had a carrier's revocation charged to a share that it had used up
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 7.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 113: a thief's bare keys keep peers from catching up
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 2 and 7.
 
 ## How it showed

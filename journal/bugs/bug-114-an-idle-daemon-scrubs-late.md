@@ -1,5 +1,7 @@
 # Bug 114: an idle daemon read nothing in its first hour
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 87.
 
 ## How it showed

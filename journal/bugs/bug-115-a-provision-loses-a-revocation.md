@@ -1,5 +1,7 @@
 # Bug 115: `provision` lost the revocation of a device's old key
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 28 and 62.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1150: four gaps in the first pipeline
 
+Status: fixed
+
 All came with [the receiving pipeline](../decisions/receiving-pipeline.md), and none was released.
 
 | what went wrong | how it was found | the fix | its test |

@@ -1,5 +1,7 @@
 # Bug 116: `revoke` missed an earlier key, or ended an admin's
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md#a-device-that-never-heard).
 
 ## How it showed

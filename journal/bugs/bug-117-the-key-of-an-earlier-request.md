@@ -1,5 +1,7 @@
 # Bug 117: a stolen tablet kept the key of an earlier request
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md#a-device-that-never-heard), whose entry named it as left.
 
 ## How it showed

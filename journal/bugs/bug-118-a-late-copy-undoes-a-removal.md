@@ -1,5 +1,7 @@
 # Bug 118: a late copy put back a member whom the leaver had dropped
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 81](bug-81-signed-before-the-new-chain-came.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 119: a TLS handshake was asked about another's key
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 66](bug-66-clock-terminal-and-tls.md).
 
 ## How it showed

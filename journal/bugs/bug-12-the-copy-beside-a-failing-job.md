@@ -1,5 +1,7 @@
 # Bug 12: a failing merge kept the second copy from being mended
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

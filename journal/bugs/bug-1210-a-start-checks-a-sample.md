@@ -1,5 +1,7 @@
 # Bug 1210: a start checks only a sample of the second copy
 
+Status: fixed
+
 Fixed. It was never released.
 
 ## What happened

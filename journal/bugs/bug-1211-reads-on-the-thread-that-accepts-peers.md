@@ -1,5 +1,7 @@
 # Bug 1211: a question reads the disk on the thread that accepts peers
 
+Status: fixed
+
 Fixed. It was never released.
 
 ## What happened

@@ -1,5 +1,7 @@
 # Bug 1220: a revocation is listed while only the log has it
 
+Status: fixed
+
 **Found by** [an independent check](../checks/durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## What happened

@@ -1,5 +1,7 @@
 # Bug 1221: a commit behind the log's tail gives the second copy a wrong checkpoint
 
+Status: fixed
+
 **Found by** [an independent check](../checks/durability-checked.md). **Fixed.** It was never released, and gave no wrong answer.
 
 A checkpoint holds the log's last checksum. While the log has a tail in memory, a read beyond that gives nothing, which passed for a checksum of zero.

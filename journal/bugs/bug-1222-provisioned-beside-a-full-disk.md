@@ -1,5 +1,7 @@
 # Bug 1222: a snapshot's revocations are in the log alone if the second disk is full
 
+Status: fixed
+
 **Found by** [an independent check](../checks/durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 A device is provisioned while its second copy has no room. That succeeds, and the device lists the snapshot's revocations. If the log is lost before there is room, they are gone. It must then catch up, and a witness that has not heard gives a yes.

@@ -1,5 +1,7 @@
 # Bug 1223: after a compaction, the second copy gets a revocation that the log lacks
 
+Status: fixed
+
 **Found by** [an independent check](../checks/durability-checked.md), in about one run in 60 of `store/many_threads.rs`. **Fixed.** It gave a false refusal, and no wrong yes.
 
 After a compaction or a repair the second copy is written again, up to the log's end. That included the log's tail, which only the home has, if a revocation had just come on a full disk.

@@ -1,5 +1,7 @@
 # Bug 1240: revocations that waited for a worker were dropped
 
+Status: open (wrong yes). A revocation that is not unpacked yet is dropped if the meeting is cut for its memory, or reads go on failing.
+
 [An independent check](../checks/meeting-speed-checked.md) found both cases. They came with [the receiving pipeline](../decisions/receiving-pipeline.md), and neither was released.
 Nothing had been acknowledged. But the revocation had arrived, and the device went on saying yes on its earlier agreements.
 

@@ -1,5 +1,7 @@
 # Bug 1241: after a quick opening, a slow link carried nothing
 
+Status: fixed
+
 [An independent check](../checks/meeting-speed-checked.md) found it. It was not released.
 
 An opening of under 12 ms makes [the first window](../decisions/sending-a-backlog.md) 64 KiB, and so made the first message 16 KiB. A cut loses the message that is under way.

@@ -1,5 +1,7 @@
 # Bug 1242: honest subtrees shared a span with a flood
 
+Status: fixed
+
 `a_meeting_that_is_cut_inside_a_flood_ends_partial` began to fail once the opening and the receiver's timing had changed. Its traces showed two older weaknesses. The test is unchanged.
 
 | cause | the fix |

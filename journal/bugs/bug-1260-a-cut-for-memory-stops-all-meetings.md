@@ -1,5 +1,7 @@
 # Bug 1260: in a crowd, a cut for memory stops all meetings, or drops an announcement
 
+Status: fixed
+
 Fixed. Both faults came with [the receiving pipeline](../decisions/receiving-pipeline.md), and neither was released.
 
 ## What happened

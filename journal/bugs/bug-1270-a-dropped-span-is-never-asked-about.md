@@ -1,5 +1,7 @@
 # Bug 1270: a dropped span is never asked about
 
+Status: fixed
+
 Fixed. Release 0.1.0 has it.
 
 ## What happened

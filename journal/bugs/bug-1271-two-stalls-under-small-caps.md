@@ -1,5 +1,7 @@
 # Bugs 1271 and 1272: two stalls under small caps
 
+Status: fixed
+
 Both are fixed, and each is guarded by its seed in `tests/sim/seeds.rs`. Neither was reproduced with the usual caps.
 
 ## 1271: a span that nobody divides

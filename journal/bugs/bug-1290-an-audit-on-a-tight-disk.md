@@ -1,5 +1,7 @@
 # Bug 1290: on a tight disk an audit takes twice the memory that it did
 
+Status: open (cost). On a full disk, an audit takes up to 100 bytes of memory for each fact.
+
 **Found by:** an independent check.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1291: an honest admin's subtree stays unsettled
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/earlier-promise-checks.md#ae546e76), once, in the `mixed` run at `ae546e76`. **Fixed:** the link had gone down, and the report did not say so.
 
 An admin's device of this release restarted, and called a witness, also of this release. It took 18 facts and sent 55, of which the peer counted 34 as received. After 149 ms both called the meeting partial, and the admin's report named its own subtree as unsettled.

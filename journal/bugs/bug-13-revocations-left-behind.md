@@ -1,5 +1,7 @@
 # Bug 13: a revocation stayed behind if its key had no live enrollment
 
+Status: open (wrong yes). Past a bound, the revocation of a key with no live enrollment stays behind, and a new sponsor can bring the key back.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

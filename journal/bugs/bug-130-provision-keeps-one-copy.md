@@ -1,5 +1,7 @@
 # Bug 130: the revocations that `provision` brought had one copy
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 131: `provision` or a wipe threw away the revocation of a moved device's old key
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

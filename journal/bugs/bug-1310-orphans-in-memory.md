@@ -1,5 +1,7 @@
 # Bug 1310: memory grows with the orphans
 
+Status: open (cost). Memory grows with the revoked keys that have no live enrollment.
+
 **Open.** No answer is wrong, and nothing is lost.
 
 ## What happens

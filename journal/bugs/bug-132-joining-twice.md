@@ -1,5 +1,7 @@
 # Bug 132: a new tablet that joined twice counted as wiped
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

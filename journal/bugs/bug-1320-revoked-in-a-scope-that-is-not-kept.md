@@ -1,5 +1,7 @@
 # Bug 1320: a key that was revoked in a scope that is not kept
 
+Status: open (wrong yes). A partial device trusts a subkey that was revoked in another scope and enrolled again.
+
 A subkey S is enrolled and revoked in the south. Later a live sponsor in the north enrolls S again. Two phones that keep only the north say yes for S, where whole devices with the same meetings would say no.
 It ends at the first meeting with a device that holds the revocation, since that answers the new enrollment with it. This is limit H.
 

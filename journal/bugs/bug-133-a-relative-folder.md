@@ -1,5 +1,7 @@
 # Bug 133: an app that changed its working directory wrote into the wrong folder
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 134: a thousand idle clients of the API shut out every carrier
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

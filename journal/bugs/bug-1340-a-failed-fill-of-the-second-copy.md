@@ -1,5 +1,7 @@
 # Bug 1340: a fill of the second copy fails, and the device shows the revocations all the same
 
+Status: fixed
+
 **Found by** the simulator, at seed 930002888. **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## What happened

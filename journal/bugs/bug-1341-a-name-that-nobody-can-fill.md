@@ -1,5 +1,7 @@
 # Bug 1341: a doubted key needs a person if no peer holds its revocation
 
+Status: open (stop). So does a revoked key of which only the name is left anywhere.
+
 **Found by** the simulator: [four seeds](../checks/failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
 
 ## What happens

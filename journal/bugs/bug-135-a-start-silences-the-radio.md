@@ -1,5 +1,7 @@
 # Bug 135: revocations from before a start waited hours for the radio
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 136: a new tablet whose first start failed counted as wiped
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 137: after a compaction, a guardian was not told that the asker is cut off
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 138: `declare-current` made a witness of a store that had just been wiped
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

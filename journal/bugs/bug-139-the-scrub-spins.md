@@ -1,5 +1,7 @@
 # Bug 139: a failing job kept the store from being read for damage, and the daemon spun
 
+Status: fixed
+
 **Found by:** an independent tester of the core.
 
 ## How it showed

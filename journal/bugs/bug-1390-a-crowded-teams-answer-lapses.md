@@ -1,5 +1,7 @@
 # Bug 1390: a crowded team's answer lapses after unrelated facts
 
+Status: fixed, in the judge
+
 **Fixed, in the judge.** It is a refusal, and no wrong yes.
 
 Seed 58 with `--bulletins` was the only one of the first 199 that failed. A device had given a team's roster, took some facts that had nothing to do with that team, and then refused as `not_agreed`. No bulletin plays a part: the new events only dealt a new story.

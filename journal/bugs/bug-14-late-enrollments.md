@@ -1,5 +1,7 @@
 # Bug 14: a yes on the word of a witness that held the revocation
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

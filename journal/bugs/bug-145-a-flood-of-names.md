@@ -1,5 +1,7 @@
 # Bug 145: a revoked thief's orphans kept devices from catching up
 
+Status: open (stall). So can a thief's orphans.
+
 **Found by:** an independent check of the fixes of bugs 13 and 100, which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 146: below a fallen coordinator, some honest revocations never crossed
 
+Status: open (wrong yes). Past 8,192 cut-off keys, such a revocation can take many meetings to cross.
+
 **Found by:** an independent check of the fix of bug 13.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 147: a thief's orphans pushed a subkey's revocation out of a refused carrier's names
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 20, whose entry had named the gap.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1470: a start grows with the store
 
+Status: open (cost). Each start reads the whole second copy.
+
 **Open.** No answer is wrong, and nothing is lost.
 
 A start was to cost the same at 10 and at 30 million facts, within 30%. [The first run at those sizes](../decisions/cost-of-a-meeting.md#ten-and-thirty-million-facts) shows that it does not.

@@ -1,5 +1,7 @@
 # Bug 148: a stolen tablet could fill a disk with orphans
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 13, which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1490: an app's label could imitate its closing quote
 
+Status: fixed
+
 **Found by:** reading, while the program's code for labels was moved to where the bindings can call it.
 
 ## How it showed

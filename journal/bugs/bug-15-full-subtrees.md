@@ -1,5 +1,7 @@
 # Bug 15: in a full subtree a revocation never crossed
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 150: the console's QR code left out a stolen tablet's earlier key
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1500: a partial device answers for scopes on which it has never caught up
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 A sponsor with more than 24 keys in a kept scope has its whole subtree kept. So one enrollment can widen what a device keeps, and unlike a change of `keep`, that left it caught up.

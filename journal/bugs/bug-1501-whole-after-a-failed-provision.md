@@ -1,5 +1,7 @@
 # Bug 1501: a provision that fails makes a partial device whole, and it no longer starts
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 After `join --keep north`, a wipe or a lost manifest, `provision` with a misspelt folder left a whole store. Each start then said that `keep` cannot be narrowed.

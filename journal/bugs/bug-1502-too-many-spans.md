@@ -1,5 +1,7 @@
 # Bug 1502: what a partial device keeps does not fit in an agreement, or in the note at rest
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 A whole device's usual agreement is one span. A partial device's has two for each kept subtree, and a team has one of those for each device that was enrolled from above it.

@@ -1,5 +1,7 @@
 # Bug 1503: a move strands a partial device's revocation of its own subkey
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 A phone has the scope `north` and keeps `north/a`, so its subkeys are kept only because they are its own. It revokes one, and takes a new key before it has met a device that keeps `north`.

@@ -1,5 +1,7 @@
 # Bug 1504: a partial device whose own scope is not kept cannot catch up from its team
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/partial-check.md), on real daemons.
 
 Two phones have the scope `north` and keep `north/a`. Each also keeps its own subtree, which the other does not. So no meeting of theirs covers all that either keeps, and a new or wiped one stays `not_caught_up`.

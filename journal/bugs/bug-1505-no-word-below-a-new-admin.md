@@ -1,5 +1,7 @@
 # Bug 1505: a partial caller gave no word below an admin that was new to it
 
+Status: fixed
+
 **Found by:** the history checker, in [an independent check](../checks/partial-check.md).
 
 A phone refused its team with `not_agreed`, just after a meeting that had reconciled all that both keep. As the leader it had asked about an admin's rosters before the caller had that admin's enrollment.

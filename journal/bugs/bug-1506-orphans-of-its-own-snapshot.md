@@ -1,5 +1,7 @@
 # Bug 1506: a partial device's own snapshot did not give back its orphans
 
+Status: fixed
+
 **Found by:** the history checker, in [an independent check](../checks/partial-check.md).
 
 A partial store took only the revocations of enrolled keys from a snapshot, since a whole one has those of every scope. But its own backup may have the only copy of another.

@@ -1,5 +1,7 @@
 # Bug 1508: a thief's share of a partial device is that of the largest network
 
+Status: open (cost). A stolen admin can put 748 MB on a partial device.
+
 **Found by** [an independent check](../checks/partial-check.md#what-a-thief-costs): 748 MB, where a whole device took 91. **Open.**
 
 A whole device allows a team 64 MB, or 4% of what the rest of its store costs if that is more. A partial device cannot see that rest, and assumes 15 GB.

@@ -1,5 +1,7 @@
 # Bug 151: the console revoked an admin's old key with no word of her new one
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 152: the revocation of a moved device's old key was left with one copy
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 115 and 131.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1520: a coordinator's daemon hardly ever signs a bulletin
 
+Status: fixed
+
 To save a thread for each meeting, the daemon skipped its unasked signing whenever the caches showed a single enrollment of its key: there is then no handover to follow.
 Bulletins were added to the same job at the same time. A coordinator has a single enrollment, so it signed only when those caches happened to be cold. With the root in its safe, a depot with `news_within` would have refused the whole region.
 

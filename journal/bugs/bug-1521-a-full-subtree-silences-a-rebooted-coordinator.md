@@ -1,5 +1,7 @@
 # Bug 1521: one full subtree silenced every rebooted coordinator
 
+Status: fixed
+
 After a boot, a coordinator signed no bulletin while any key below it was a suspect. Each witness is one until a *complete* meeting with another, and no meeting is complete while a thief's subtree is full, in whatever region.
 So the coordinator answered for its teams, but gave them no date, and a depot with `news_within` would have refused them all. That breaks promise 11.
 

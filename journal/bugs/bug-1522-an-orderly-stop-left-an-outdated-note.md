@@ -1,5 +1,7 @@
 # Bug 1522: an orderly stop left an outdated note at rest
 
+Status: open (wrong yes). On Android, a revocation that no disk took is gone after a kill, and the answers resume.
+
 A daemon with `never_restored` heard a revocation while every write, rename and removal failed, and refused with `revocation_declined`. Its disks were mended, and it was restarted at once, with SIGTERM, as an operator would.
 It then said that the key was trusted. The note from before the revocation was still there, since only maintenance tried again, every 10 s.
 

@@ -1,5 +1,7 @@
 # Bug 1523: the fleet view made up damage
 
+Status: fixed
+
 When a repair loses an enrollment, the facts below it wait for it, but their records are not marked as pending. The fleet view went by that mark, missed the enrollment, and reported the store as damaged.
 Each look then stopped all answers until another repair and a meeting, and the console looks every 5 s.
 

@@ -1,5 +1,7 @@
 # Bug 153: failed syncs and a restart left a mark for one revocation
 
+Status: fixed
+
 **Found by:** an independent tester of the store's faults.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 154: a device that was wiped just after a `join` passed for new
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 132](bug-132-joining-twice.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1540: a depot that cannot call is asked only after every neighbour
 
+Status: fixed
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Fixed.**
 
 A revocation is hurried by the device that has it. A depot cannot dial a phone behind a router, so its revocations wait until the phone asks, and that is a routine try. All addresses took turns at those.

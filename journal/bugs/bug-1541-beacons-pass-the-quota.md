@@ -1,5 +1,7 @@
 # Bug 1541: on Bluetooth, a distant thief's revocations pass the quota
 
+Status: open (stall). Over Bluetooth, a thief can triple a team's meetings.
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 
 A beacon is sealed anew every few minutes, with the marks of that moment, and each neighbour whose marks differ dials it outside any budget. Past its quota a thief's revocations spread slowly, so the marks nearly always differ. The thief need not be in range.

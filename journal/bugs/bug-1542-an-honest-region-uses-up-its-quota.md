@@ -1,5 +1,7 @@
 # Bug 1542: an honest region's bad day uses up its quota of rounds
 
+Status: open (stall). Past about 43 revocations a day in a region, further ones can take minutes.
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 
 Sixty admins of one region each revoke a device, ten minutes apart. The 44th is the first that does not go to all at once. Most later ones wait for routine tries, which take about five minutes to reach a team, and six times that on a low battery.

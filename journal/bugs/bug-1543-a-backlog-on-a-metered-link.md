@@ -1,5 +1,7 @@
 # Bug 1543: a backlog on a metered link passes the cap, and slows the asking for revocations
 
+Status: open (stall). During a backlog, a metered link moves up to 1.8 times what is counted.
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 
 A phone dialed a depot that had 30,000 enrollments of a thief, through a relay that counted all that either side sent. What is in flight at the cut is paid for, and is neither counted nor kept.

@@ -1,5 +1,7 @@
 # Bug 1544: every start takes seconds while the home stands in for the second copy
 
+Status: open (cost). While that is lost and the disk is full, each start takes seconds.
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open,** and made smaller.
 
 At 3 million facts, the second copy was removed and its disk filled. The home took 2.7 MB, nearly all of it names. New revocations still took 50 ms or less, memory peaked at 46 MiB, and the home emptied once there was room.

@@ -1,5 +1,7 @@
 # Bug 1545: a partial device's meeting with release 0.1.0 breaks if many revocations differ
 
+Status: fixed
+
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Fixed.**
 
 Each side had some hundred revocations of devices that the other lacked.

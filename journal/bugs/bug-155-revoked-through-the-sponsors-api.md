@@ -1,5 +1,7 @@
 # Bug 155: a revocation through the sponsor's own API left the earlier key
 
+Status: fixed
+
 **Found by:** an independent check of [the sponsor's ending of earlier keys](bug-28-a-revoked-tablet-holds-a-trusted-key.md#revoked-elsewhere).
 
 ## How it showed

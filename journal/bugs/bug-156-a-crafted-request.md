@@ -1,5 +1,7 @@
 # Bug 156: a crafted request made its sponsor sign without limit, or kept earlier keys alive
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 117](bug-117-the-key-of-an-earlier-request.md).
 
 ## How it showed

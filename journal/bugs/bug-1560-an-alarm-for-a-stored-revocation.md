@@ -1,5 +1,7 @@
 # Bug 1560: an alarm for a revocation that was stored
 
+Status: fixed
+
 **Found by** the simulator: 914000663, 1270000980 and 1340001421, with `--at-home`. **Fixed,** as the last section says. It is a refusal, and no wrong yes.
 
 A revocation comes to a full or failing disk whose home has no room for another name. The name is dropped, which raises the alarm. A second try in the same call then stores the revocation, but the alarm stays.

@@ -1,5 +1,7 @@
 # Bug 1561: `not_kept` for a team that is kept
 
+Status: fixed
+
 **Found by** [an independent check](../results/promise-checks.md) at `6f9ce921`, 81 times in the two fleets with partial devices. **Fixed.** It broke line 12 of [the contract](../../docs/promises.md): the refusal is safe, but its reason and its cure are false.
 
 In all 81, a thief had given the team over 256 live admins, from 262 to 491, and the judge held no answer to be due: the device had not lately finished a call to a witness that keeps as much. The true reason is `not_agreed`.

@@ -1,5 +1,7 @@
 # Bug 157: a guardian who knew neither the asker nor the ward was told nothing
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 137](bug-137-a-cut-off-asker-is-unknown.md).
 
 ## How it showed

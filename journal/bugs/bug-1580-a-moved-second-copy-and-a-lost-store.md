@@ -1,5 +1,7 @@
 # Bug 1580: a moved second copy and a lost store
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/news-checked.md). It is fixed.
 
 `never_restored` in `config.toml` is the only record of where the second copy is. A depot acknowledged a revocation and was stopped. The setting was changed or removed, and the store was lost before the next start.

@@ -1,5 +1,7 @@
 # Bug 1581: a thief elsewhere has an honest team listed in a bulletin
 
+Status: open (stall). A team that a rebooted coordinator's bulletin lists stays listed until the next regular one, if she restarts or another suspect gets no second word.
+
 **Found by:** an independent check, on real daemons. It came with the fix of [bug 1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md). **Fixed.**
 
 After a boot, the north's coordinator met a tablet of one of its teams. That tablet and its admin were then suspects. Its second witness was a device of the south, which lacked their enrollments and called the north full.

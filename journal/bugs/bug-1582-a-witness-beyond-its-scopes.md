@@ -1,5 +1,7 @@
 # Bug 1582: a partial device is a witness for scopes on which it has never caught up
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 1500](bug-1500-spans-that-grew.md), on real daemons.
 
 That fix made a device's own answers, and catching up, go by scopes. But the word of a partial witness still counts for its spans, which grow to a sponsor's whole subtree at the 25th key in a kept scope.

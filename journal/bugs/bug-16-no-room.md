@@ -1,5 +1,7 @@
 # Bug 16: a flood and two rosters of version 7 split the verdicts
 
+Status: open (wrong answer). A flood can leave a subkey denied on one device and trusted on another.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

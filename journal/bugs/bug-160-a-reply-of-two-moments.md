@@ -1,5 +1,7 @@
 # Bug 160: the strict check asked for one moment for a roster and its conflicts
 
+Status: fixed
+
 **Found by:** [the check at `bf463621`](../checks/earlier-promise-checks.md#bf463621), once in 24,047 answers.
 
 ## How it showed

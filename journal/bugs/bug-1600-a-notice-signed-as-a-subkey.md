@@ -1,5 +1,7 @@
 # Bug 1600: a partial device never gets a notice that was signed as a subkey
 
+Status: fixed
+
 **Found by** the simulator: 1604004660 with `--partial`. **Fixed.** No wrong answer was seen: the revocation in the notice arrived by itself.
 
 A coordinator enrolls a team's admin a second time, as a subkey, and the admin signs a notice under that enrollment. An address names keys and no roles, so the notice lies in the team's subtree, which a partial device keeps.

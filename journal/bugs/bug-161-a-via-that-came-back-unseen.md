@@ -1,5 +1,7 @@
 # Bug 161: the judge missed notices that waited between a repair and the next listing
 
+Status: fixed
+
 **Found by:** the `mixed` run of [the check at `bf463621`](../checks/earlier-promise-checks.md#bf463621).
 
 ## How it showed

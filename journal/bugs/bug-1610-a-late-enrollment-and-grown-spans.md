@@ -1,5 +1,7 @@
 # Bug 1610: a partial witness speaks for a late enrollment beyond its scopes
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 1582](bug-1582-a-witness-beyond-its-scopes.md), on real daemons.
 
 A subkey was revoked in the east. A phone that keeps `south` met the root, and was then handed a new enrollment of that key in the south. It rightly refused with `enrolled_since`.

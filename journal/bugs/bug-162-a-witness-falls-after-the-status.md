@@ -1,5 +1,7 @@
 # Bug 162: the judge held a status against a refusal that a revocation had caused since
 
+Status: fixed
+
 **Found by:** running `checker/tests/test_real_run.py` again and again. It failed in 2 of the first 33 runs.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1620: one failed sync and a power cut raise the alarm
 
+Status: fixed
+
 **Found by** the simulator: 1605002796, 1605004062, 1605004536, 1605006881, 1605015120 and 1605019554, and 1604012068 with `--partial`. **Fixed.** It was a regression, from the fix of [bug 1031](bug-1031-a-disk-that-loses-all-but-the-label.md) (`322a5587`).
 
 ## What happens

@@ -1,5 +1,7 @@
 # Bug 163: the judge took a meeting that was cut among the orphans for one that had left a span open
 
+Status: fixed
+
 **Found by:** running `checker/tests/test_real_run.py` again and again. It failed once in about 200 runs.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1640: a revocation that the log alone has is acknowledged
 
+Status: fixed
+
 **Found by** the simulator: seed 1646004613, with the usual caps. It breaks line 3 of [the contract](../../docs/promises.md).
 
 1. A device is wiped, and provisioned from a snapshot that has a revocation which its second copy lacks.

@@ -1,5 +1,7 @@
 # Bug 165: half of a release was passed on as all
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 57.
 
 ## How it showed

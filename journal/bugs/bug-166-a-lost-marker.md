@@ -1,5 +1,7 @@
 # Bug 166: one lost file left acknowledged facts pending for good
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 57.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 167: the keys that the mark named were forgotten in the next run
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 153.
 
 ## How it showed

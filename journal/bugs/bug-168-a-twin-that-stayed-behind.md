@@ -1,5 +1,7 @@
 # Bug 168: a failed write to the spare's twin was not tried again
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 110.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 17: a restored, wiped or new device took the thief's word
 
+Status: open (wrong yes). A restored, wiped or new device believes witnesses that lack a revocation, or two thieves.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

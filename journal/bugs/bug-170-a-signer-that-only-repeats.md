@@ -1,5 +1,7 @@
 # Bug 170: a snapshot does not say whose word its signer repeats
 
+Status: fixed
+
 **Found by:** the fix of [bug 103](bug-103-one-word-counts-twice.md), by reading, and then shown.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 171: a snapshot made its signer's root the device's own
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 99](bug-99-a-doubted-root-becomes-its-own.md), with real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 172: a bundle began no wait if the device had met its signer
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), part c, with real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1720: the second copy is left behind, and the store is old or lost
 
+Status: open (loss). After a change of `never_restored`, a new path for the device's folder and the loss of the store, a former second folder that is out of reach is missed on a phone, or if release 0.2.0 left a copy in the new place.
+
 **Found by:** [an independent check](../checks/check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. **Partly fixed.**
 
 A depot acknowledged a revocation and was stopped, and `never_restored` was changed. In each case below it then met a device that had not heard, and said yes for the thief.

@@ -1,5 +1,7 @@
 # Bug 1721: a notice that is signed outside the kept scopes stays behind
 
+Status: fixed
+
 **Found by** [an independent check](../checks/check-of-the-last-fixes.md). **Fixed.** It came with [the fix of bugs 1503 and 1504](../decisions/own-scope.md).
 
 An admin of `south` keeps only `north`, and revokes one of her devices. She signs a notice too, in a subtree that she does not reconcile. The root got the revocation, but got the notice only once her `keep` was widened.

@@ -1,5 +1,7 @@
 # Bug 1722: two refusals name cures that a partial device cannot use
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/check-of-the-last-fixes.md). It is fixed.
 
 - `revoke` of a subkey outside the kept scopes said to meet a device that knows the key, or to add its enrollment. No meeting brings that, and `add` refuses it.

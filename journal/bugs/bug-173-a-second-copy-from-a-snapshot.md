@@ -1,5 +1,7 @@
 # Bug 173: a second copy that was filled from a thief's snapshot counted as whole
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), part c, with real processes.
 
 ## How it showed

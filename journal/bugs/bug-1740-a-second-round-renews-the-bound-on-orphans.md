@@ -1,5 +1,7 @@
 # Bug 1740: a second round renews a meeting's bound on orphans
 
+Status: open (stall). A new device's briefing can bring twice a meeting's bound of orphans.
+
 **Found by:** [the run of 40,000 devices](../checks/the-fleets-61-alarms.md), twice. **Fixed.**
 
 A meeting is to take at most 512 orphans from below one revoked key, unless the device holds their enrollments ([bug 146](bug-146-a-large-dead-subtree.md)).

@@ -1,5 +1,7 @@
 # Bug 175: a snapshot enrolled a key whose revocation waited, and the device said yes
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 106.
 
 ## How it showed

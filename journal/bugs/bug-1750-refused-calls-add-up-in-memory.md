@@ -1,5 +1,7 @@
 # Bug 1750: refused calls add up in memory
 
+Status: fixed
+
 **Fixed.** No answer is wrong, and nothing is lost.
 
 In [the run of 40,000](../decisions/whole-fleet.md#the-outliers) four machines had a device above 64 MiB. A sample does not name it. But at each peak a revoked or cut-off device of that machine had refused calls that overlapped.

@@ -1,5 +1,7 @@
 # Bug 1751: a live flood of revocations slows the honest ones
 
+Status: open (stall). Beside a live flood, revocations take up to 9 round trips.
+
 **Open.** No answer is wrong, and nothing is lost.
 
 A stolen admin who is never revoked enrolls and revokes new keys. Its team then has two of an announcement's five places, and no announced sketch can be decoded.

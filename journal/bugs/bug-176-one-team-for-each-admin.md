@@ -1,5 +1,7 @@
 # Bug 176: of an admin that signs for several teams, only one team's rosters were sent unasked
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 105.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1760: a repeated revocation is refused, and stops an import
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it. **Fixed.**
 
 Until the store has been checked against its second copy, a call fails if it has a revocation of a key that is revoked already. That has two further effects.

@@ -1,5 +1,7 @@
 # Bug 1761: a refusal about a subtree that the witness saw fall during the meeting
 
+Status: fixed
+
 **Found by** the history checker, on `215e0d4c`: one violation of line 11 in 60 s with `--partial --disk-mb 400 --fill-gap 20 --fault-gap 3`. That run had 5,898 answers, and no other violation.
 
 1. A partial device holds an admin of the scope `north`, and trusts it. The admin is revoked elsewhere.

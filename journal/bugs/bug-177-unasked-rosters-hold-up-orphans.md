@@ -1,5 +1,7 @@
 # Bug 177: a thief's rosters, sent unasked, held up the orphans in every meeting
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 105, which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 178: a revocation that became an orphan while it crossed was left behind by a complete meeting
 
+Status: fixed
+
 **Found by:** the simulator, in seed 175012083 at `bae37be`.
 
 ## How it showed

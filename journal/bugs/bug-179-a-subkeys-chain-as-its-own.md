@@ -1,5 +1,7 @@
 # Bug 179: a device took a subkey's chain for its own
 
+Status: fixed
+
 **Found by:** the simulator, in seed 175060159.
 
 ## How it showed

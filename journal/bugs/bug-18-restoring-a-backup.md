@@ -1,5 +1,7 @@
 # Bug 18: restoring a backup deleted the second copy
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 180: one flipped bit let a device answer from a roster that it knew to be old
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

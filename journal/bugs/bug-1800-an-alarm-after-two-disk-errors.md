@@ -1,5 +1,7 @@
 # Bug 1800: two disk errors and a power cut raise the alarm
 
+Status: open (stop). Two failed syncs and a power cut need an operator if over 46 revocations, or a packed announcement, were being written.
+
 **Found by** [the simulator](../checks/the-last-100000-seeds.md), with the usual caps. **Partly fixed.** It is what the fix of [bug 1620](bug-1620-an-alarm-after-one-failed-sync.md) left.
 
 A device has no second folder. A sync of its home fails, so it writes the records again, then the label, and syncs once more. One of those steps fails too, and the power is cut before the next save.

@@ -1,5 +1,7 @@
 # Bug 1801: a copy of the head that cannot be read hides a cut log
 
+Status: fixed
+
 **Found by** [the simulator](../checks/the-last-100000-seeds.md): seed 1800030426. **Fixed.** It is another way into [bug 85](bug-85-an-old-head-hid-a-loss.md), and takes five faults.
 
 1. The head's file is cut short. A short file has its second copy at byte 4,096, so the next start writes one there. It then moves that to its own block, and leaves the old bytes.

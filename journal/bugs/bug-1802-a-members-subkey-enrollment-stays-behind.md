@@ -1,5 +1,7 @@
 # Bug 1802: a partial device takes an enrollment that it never passes on
 
+Status: fixed
+
 **Found by** [the simulator](../checks/the-last-100000-seeds.md): seeds 1800035953, 1810002040 and 1810006616, with `--partial`. **Fixed.** It needed no fault.
 
 In the first, the coordinator of `north` has enrolled a key as an admin of `north/a`, and enrolls the same key as a subkey too. That is handed to a device which keeps only `north/a`, and is reported as stored.

@@ -1,5 +1,7 @@
 # Bug 1803: a list of full subtrees widens until it is not sent
 
+Status: fixed
+
 **Found by** [the simulator](../checks/the-last-100000-seeds.md): seed 1800040883. **Fixed.** It could not happen with the usual caps.
 
 With `left_out` at 1, a device declines facts below two roots at once. Its list of full subtrees overflows, and widens to the whole network. In an `Ack` that would mean a full disk, so `acknowledge` leaves it out.

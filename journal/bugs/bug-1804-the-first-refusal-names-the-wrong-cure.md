@@ -1,5 +1,7 @@
 # Bug 1804: a subkey with two sponsors is refused for the wrong reason
 
+Status: fixed
+
 **Found by** [the simulator](../checks/the-last-100000-seeds.md): seed 1810007704 with `--partial`. **Fixed.** No answer is wrong.
 
 A device keeps `north/a`. With `kept_subtrees` at 1 it holds more than that, and so has two enrollments of one subkey: in `north/b` and in `north/a`.

@@ -1,5 +1,7 @@
 # Bug 181: a backup from before the upgrade takes the word of its own stolen admin
 
+Status: fixed
+
 **Found by:** an independent tester. **Fixed** by [doubting every store of that release](bug-284-confirmed-by-its-thief-before-the-upgrade.md#the-fix-of-the-rest), whatever its times. What follows is the first fix, and what that left open.
 
 The test is `test_a_backup_that_is_put_back_with_new_times`, on a folder that `d65c0dc` wrote. The marked test only imitated such a folder, by deleting the seals of a present one. That is like an image, so it is now marked for [bug 17](bug-17-coming-back.md).

@@ -1,5 +1,7 @@
 # Bug 182: after a compaction, `enroll` takes a cut-off key for a new one
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 183: `enroll` reported success though its signer was revoked meanwhile
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 184: a compaction on a failing disk cost the store its caught-up state
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

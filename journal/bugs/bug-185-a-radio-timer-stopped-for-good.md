@@ -1,5 +1,7 @@
 # Bug 185: the radio never sent the revocation of a key that came back under another sponsor
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 1850: a revoked member on a roster stops a partial device's denials
 
+Status: fixed
+
 **Found by** [an independent check](../checks/partial-handovers.md) of `215e0d4c`, twice in one run. **Fixed.** It broke promises 10 and 12: the refusal is safe, but meetings do not end it, and its reason is false.
 
 It needs no fault and no handover. Staged on real processes:

@@ -1,5 +1,7 @@
 # Bug 1851: the judge objects to an export with a revocation that a full disk declined
 
+Status: fixed
+
 **Found by** [an independent check](../checks/partial-handovers.md), once, as a violation of promise 1. **Fixed.** It was the judge's mistake.
 
 1. A device of release 0.1.0 was asked to revoke a subkey, on a disk with no byte free. It replied `disk_full`, and that the revocation is kept until the disk takes it.

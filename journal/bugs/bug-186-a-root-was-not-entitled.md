@@ -1,5 +1,7 @@
 # Bug 186: a root was told that it may not revoke a key
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 187: `handover status` said that revoking costs nothing, though a raised allowance would fall
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 188: a device that had lost `credentials` was told to join or found
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

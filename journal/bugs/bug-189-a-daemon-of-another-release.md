@@ -1,5 +1,7 @@
 # Bug 189: a daemon of the earlier release was said not to have finished its answer
 
+Status: fixed
+
 **Found by:** an independent tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 19: a device that knew itself to be cut off went on saying yes
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 190: after one short meeting, two devices fell behind for good
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 53, which caused it.
 
 ## How it showed

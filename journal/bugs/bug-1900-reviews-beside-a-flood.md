@@ -1,5 +1,7 @@
 # Bug 1900: reviews of the awaited facts hold up a meeting beside a flood
 
+Status: fixed
+
 **Found by** the runs for speed. **Fixed.** No answer was wrong, nothing was lost, and the revocation was not held up.
 
 `harder-floods` has two meetings of 2 s beside 500,000 sybil facts, in which 300 honest facts must cross. In [the runs for speed](../checks/speed-against-0.1.0.md) the second was sometimes cut with honest facts missing: in the one run of `c36e6ad0`, in one of two of `c588430d` and of `215e0d4c`, and in one of three of 0.1.0.

@@ -1,5 +1,7 @@
 # Bug 195: a thief pushed its own key out of what a fresh key repeats
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), which caused it, with real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 196: a wipe forgets whose word a fresh key repeats
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), with real processes. That fix did not cause it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 20: a cut-off carrier handed over only some of its revocations
 
+Status: open (wrong yes). A cut-off carrier names only 8,192 revoked keys in one call.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 200: one unreadable request kept other devices' earlier keys alive
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of [bug 150](bug-150-a-code-without-the-earlier-key.md) and [bug 156](bug-156-a-crafted-request.md).
 
 ## How it showed

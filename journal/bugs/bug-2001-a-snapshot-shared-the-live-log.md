@@ -1,5 +1,7 @@
 # Bug 2001: copying over a snapshot changed the live store
 
+Status: fixed
+
 **Found by** an independent check of users' reports. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2002: making a snapshot read-only stopped the device
 
+Status: fixed
+
 **Found by** an independent check of users' reports. **Fixed.**
 
 After `chmod -R a-w` on a snapshot, `revoke` ended with "Permission denied", and named no file.

@@ -1,5 +1,7 @@
 # Bug 2003: a daemon whose store was replaced acknowledged into deleted files
 
+Status: fixed
+
 **Found by** an independent check of users' reports. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 201: a daemon lost its store when the folder that it was started in was removed
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 133](bug-133-a-relative-folder.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2011: the way back to 0.1.0 forgets revocations on a device with `never_restored`
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 The field guide said to delete `store/` and import the export from before the upgrade. The setting had emptied `store.revocations/`, the only second copy that 0.1.0 reads, so a key that had been denied was allowed. A second upgrade then gave up the intact copy, as in [bug 1720](bug-1720-a-second-copy-left-behind.md).

@@ -1,5 +1,7 @@
 # Bug 2012: an upgrade with 25 MB free stops the answers
 
+Status: partly fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 The two files of the home allocate 21 MB ahead. That brought a disk with 17 to 38 MB free into its reserve, where it takes no roster and refuses about teams.

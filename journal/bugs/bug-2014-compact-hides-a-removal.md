@@ -1,5 +1,7 @@
 # Bug 2014: after `compact`, a rescue put back a tablet that a revoked admin had dropped
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2015: `import A B` does not catch up from B if A had a pending fact
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools, on release 0.2.0. **Fixed.**
 
 A bundle's signature counts only if none of its facts is refused or pending. `import_one` looked at the totals of all bundles so far. It now counts from the bundle's start, as two commands would.

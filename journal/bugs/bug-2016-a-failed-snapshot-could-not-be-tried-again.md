@@ -1,5 +1,7 @@
 # Bug 2016: a snapshot that had failed could not be tried again
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A snapshot to a full stick said "free some space and try again". The second try said "the folder is not empty", since the first had left its files.

@@ -1,5 +1,7 @@
 # Bug 202: after a start, a thief's flood goes on the radio before honest revocations
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 135](bug-135-a-start-silences-the-radio.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2021: a wiped app that was handed over gave up a trusted key with no warning
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2022: one dropped call on a metered link holds revocations back
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 With the cap used up, a call for five revocations dropped just after the opening, and the next came 34 minutes later. A try stayed urgent only if it broke before a key was proved. The same test kept a peer that connects and never proves a key urgent for ever, outside the cap.

@@ -1,5 +1,7 @@
 # Bug 2023: the radio named an enrollment that the hearer lacked
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed** for broadcasts. `datagram make` still gives only the short form.
 
 A depot was out of reach while an admin got a deputy. The deputy revoked her. All 12 frames reached the depot, which took none and went on trusting her.

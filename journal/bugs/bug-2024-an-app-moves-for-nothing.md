@@ -1,5 +1,7 @@
 # Bug 2024: an app's rescue took a revoked sponsor's invitation, or another network's
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 ## How it showed

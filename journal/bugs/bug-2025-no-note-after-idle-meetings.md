@@ -1,5 +1,7 @@
 # Bug 2025: a restart at rest stops all answers after many idle meetings
 
+Status: fixed
+
 **Found by** independent checks of the clients and of the store. **Fixed.**
 
 With `never_restored`, each meeting removes the note at rest. To spare the flash, the next was put off by up to two minutes after 32 meetings that brought nothing. A stop or a kill in that time cost a meeting, against the manual.

@@ -1,5 +1,7 @@
 # Bug 2026: an app that shuts down right after a meeting signs no bulletin
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 The thread that signs bulletins left its loop without a last look, and a start does not make up for it. It now follows handovers and signs once more before it ends.

@@ -1,5 +1,7 @@
 # Bug 2027: `replayed` is said of a request that never counted
 
+Status: open (wrong answer). A signed request that is retried after a restart, or a million further challenges, is called `expired`, even if it counted.
+
 **Found by** an independent check of the clients, on release 0.2.0. **Partly fixed.**
 
 Two members answered one challenge. The second was told `replayed`, which means that an earlier try counted, so its sender took it for done. The verifier kept one bit for each challenge, and not what had spent it.

@@ -1,5 +1,7 @@
 # Bug 2028: Python takes `keep="north"` as five scopes
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 UniFFI goes through whatever is given for a list. The store then kept `h`, `n`, `o`, `r` and `t` for good, and `sign_roster(team, "")` signed an empty roster.

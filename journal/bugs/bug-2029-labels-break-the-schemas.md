@@ -1,5 +1,7 @@
 # Bug 2029: with `Prefer: labels`, some responses break their schemas
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 Types that are arguments too refuse unknown fields, so their schemas forbade the `labels` that any response can gain. The description now leaves that rule out of every schema that a response names. The daemon refuses unknown fields as before.

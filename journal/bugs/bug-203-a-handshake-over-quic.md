@@ -1,5 +1,7 @@
 # Bug 203: a handshake over QUIC takes the place of another connection's question
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 119](bug-119-a-question-for-another-connection.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2030: a restart on a full disk voids the cursors
 
+Status: open (cost). A cursor ends with a restart if a full disk's log lacked over 64 revocations before it.
+
 **Found by** independent checks of the clients, and of the record. **Partly fixed.**
 
 A device takes a revocation on a full disk, gives out a cursor, and restarts. The cursor is then unknown, and its caller must read again from 0. Nothing is skipped.

@@ -1,5 +1,7 @@
 # Bug 2031: an Android phone stops advertising after its first caller
 
+Status: fixed
+
 **Found by** an independent check of the clients, by reading Android's sources. **Fixed.**
 
 A call ends an advertising set, and Android starts it again only if it has no duration. Ours has one, so nobody would find the phone for up to 300 s.

@@ -1,5 +1,7 @@
 # Bug 2041: a partial admin who revoked a stolen tablet was told that it had no new key
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2042: a phone that had imported a whole bundle carried no new revocation
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.** [Bug 2400](bug-2400-more-revoked-subkeys-than-are-named.md) is what lies beyond the bound.
 
 A phone imported 4,400 revocations of other scopes' subkeys, and was then handed a new one. After six finished meetings with it, a depot still allowed that key.

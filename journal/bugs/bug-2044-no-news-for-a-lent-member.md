@@ -1,5 +1,7 @@
 # Bug 2044: with `news_within`, a partial device named cures that could not work
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 ## How it showed

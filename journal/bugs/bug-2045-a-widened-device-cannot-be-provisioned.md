@@ -1,5 +1,7 @@
 # Bug 2045: a partial device could not be provisioned once a coordinator above it was revoked
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 ## How it showed

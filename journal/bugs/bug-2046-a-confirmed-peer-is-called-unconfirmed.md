@@ -1,5 +1,7 @@
 # Bug 2046: a confirmed peer that keeps less was called unconfirmed
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 A phone was widened, and met a confirmed teammate that was not. `meet` said that the peer was not confirmed. The refusal named two cures, such a meeting and a snapshot, and both had failed.

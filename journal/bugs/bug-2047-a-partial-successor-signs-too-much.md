@@ -1,5 +1,7 @@
 # Bug 2047: a partial successor signed a handover that whole devices had no room for
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 ## How it showed

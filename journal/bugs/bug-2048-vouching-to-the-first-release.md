@@ -1,5 +1,7 @@
 # Bug 2048: a phone vouched to release 0.1.0 for a scope that it does not keep
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 A root had enrolled 26 keys in the north, so a phone that keeps the north kept the root's whole subtree. A restarted depot of 0.1.0 met only that phone, and allowed a member whom the south had removed.

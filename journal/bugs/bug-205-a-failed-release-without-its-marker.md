@@ -1,5 +1,7 @@
 # Bug 205: a release that failed without its marker held up no answer
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 166.
 
 ## How it showed

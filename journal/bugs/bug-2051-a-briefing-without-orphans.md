@@ -1,5 +1,7 @@
 # Bug 2051: a briefed device trusted a revoked device
 
+Status: fixed
+
 **Found by** an independent check of earlier leads. **Fixed.** The first fix missed [bug 2451](bug-2451-an-early-round-without-room.md), and bred two more: see the cost.
 
 A tablet had two sponsors. The first revoked it, and was then revoked herself. A depot that knew both revocations briefed a new phone in a short meeting. The phone then met the second sponsor, who had not heard, and allowed the tablet.

@@ -1,5 +1,7 @@
 # Bug 206: the marker of an earlier release leaves acknowledged facts pending
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 57, by reading. A check of the fix of bug 166 staged it.
 
 ## How it showed

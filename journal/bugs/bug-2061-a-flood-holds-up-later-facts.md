@@ -1,5 +1,7 @@
 # Bug 2061: a flood holds up what is signed while it crosses
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 An admin removed a member while a distant thief's 8 MB crossed to a gate at 1,000 kbit/s. The gate said yes 45 s later. A meeting never asks again about a span that is agreed, the schedule did not dial a peer during a try, and tries had no limit of time.

@@ -1,5 +1,7 @@
 # Bug 2062: of revocations that arrive together during a meeting, only eight cross
 
+Status: open (stall). In a long meeting that was begun by hand or by 0.2.0, new revocations beyond 128 at once wait for the next.
+
 **Found by** an independent check of meetings. **Partly fixed.**
 
 A depot imported 12 revocations while it sent a backlog. The phone said yes for four of them until the backlog had crossed. `LateFacts::take_due` moved its cursor to the log's end, and sent only the last eight, or none if the link was busy.

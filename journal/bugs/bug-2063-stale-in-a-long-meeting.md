@@ -1,5 +1,7 @@
 # Bug 2063: two devices go stale in the middle of a working meeting
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 With `stale_after` at 20 s and a flood that took longer to cross, both sides refused everything. An agreement has the date of its meeting's start, and no other meeting began.

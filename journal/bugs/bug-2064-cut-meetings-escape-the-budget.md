@@ -1,5 +1,7 @@
 # Bug 2064: a full disk takes a device out of the radio's budget
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 A phone with a full disk dialed 13 times in 55 s, and showed every peer as unreachable. Its meetings ran to their end but were reported as cut, and any cut made the next try free.

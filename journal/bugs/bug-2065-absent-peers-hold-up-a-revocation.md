@@ -1,5 +1,7 @@
 # Bug 2065: peers that have just left hold up a revocation
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 32 phones left a depot, and a gate got a revocation 10 s late. Each try held one of 16 places, and one of the daemon's turns, until its connection timed out.

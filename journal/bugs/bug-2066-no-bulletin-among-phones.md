@@ -1,5 +1,7 @@
 # Bug 2066: after a boot, a coordinator among partial phones signed no bulletin
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2067: a stolen admin keeps a phone from dialing its depot
 
+Status: fixed
+
 **Found by** an independent check of meetings. **Fixed.**
 
 16 devices of a thief trickled junk to a phone, which then never asked its listed depot for the thief's revocation. Listed and found peers shared 16 places, and no try had a limit of time.

@@ -1,5 +1,7 @@
 # Bug 207: a thief can use up the search for remnants
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 4.
 
 ## How it showed

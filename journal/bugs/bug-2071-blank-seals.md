@@ -1,5 +1,7 @@
 # Bug 2071: a full disk leaves blank seals, and nothing writes them again
 
+Status: fixed
+
 **Found by** independent checks of the store and of a recorded fleet. **Fixed.**
 
 A renewal that failed left an empty file, and nothing remembered that. A later backup had blank seals, so its restore went unnoticed and a thief vouched for its own key. And the next orderly restart counted as a boot.

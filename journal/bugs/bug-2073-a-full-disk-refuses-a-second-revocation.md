@@ -1,5 +1,7 @@
 # Bug 2073: a full disk refuses a second revocation of a key, with a false reason
 
+Status: fixed
+
 **Found by** an independent check of a recorded fleet. **Fixed.**
 
 In the reserve, every revocation of a revoked key was refused as beyond its "fair share", also the second that the device ever saw. Ordinary urgent bundles hit that.

@@ -1,5 +1,7 @@
 # Bug 208: a twin that is behind hides damage to the spare
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 110, by reading. A check of the fix of bug 168 staged it.
 
 ## How it showed

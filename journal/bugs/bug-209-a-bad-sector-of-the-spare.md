@@ -1,5 +1,7 @@
 # Bug 209: a sector of the spare that cannot be read stops all answers
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 110, by reading. A check of the fix of bug 168 staged it.
 
 ## How it showed

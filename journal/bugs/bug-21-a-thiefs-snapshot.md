@@ -1,5 +1,7 @@
 # Bug 21: `provision` took a revoked thief's snapshot
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

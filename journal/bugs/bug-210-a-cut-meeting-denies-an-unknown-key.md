@@ -1,5 +1,7 @@
 # Bug 210: a meeting that is cut among the orphans lets a device deny an unknown key
 
+Status: fixed
+
 **Found by:** an independent check of the judge's change for [bug 163](bug-163-cut-among-the-orphans.md).
 
 The fix of [bug 13](bug-13-revocations-left-behind.md) brought it.

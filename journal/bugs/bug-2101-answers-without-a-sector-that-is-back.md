@@ -1,5 +1,7 @@
 # Bug 2101: a device answered without a sector that could be read again
 
+Status: fixed
+
 **Found by** [an independent check of the home](../checks/home-check.md). **Fixed.**
 
 ## How it showed

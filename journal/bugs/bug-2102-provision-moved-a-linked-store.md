@@ -1,5 +1,7 @@
 # Bug 2102: `provision` moved a linked store off its volume
 
+Status: fixed
+
 **Found by** an independent check of users' reports. **Fixed.**
 
 It built the new store in the device's folder, and swapped that with the name `store`. If that was a symbolic link, the link went. If it was a mount point, the swap failed after all the work, with no cure.

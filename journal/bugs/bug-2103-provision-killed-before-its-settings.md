@@ -1,5 +1,7 @@
 # Bug 2103: a kill in `provision --keep` left a device that did not start
 
+Status: fixed
+
 **Found by** an independent check, as a lead. **Fixed.**
 
 It swapped in a wider store, and then wrote `keep`. After a kill in between, the old setting was narrower than the store, and every start refused.

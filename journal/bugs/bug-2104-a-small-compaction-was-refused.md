@@ -1,5 +1,7 @@
 # Bug 2104: `compact` of a tiny log failed with 15 MiB free
 
+Status: fixed
+
 **Found by** an independent check of users' reports. **Fixed.**
 
 A compaction could use none of the reserve of 16 MiB, however little it wrote. A new log of up to a sixteenth of the reserve may now borrow from it, while half is free. A larger one still needs room beyond it.

@@ -1,5 +1,7 @@
 # Bug 211: a device catches up while a second round of orphans is still crossing
 
+Status: fixed
+
 **Found by:** running `checker/tests/test_real_run.py` again and again, at `cdeb40f1`.
 
 The fix of [bug 178](bug-178-an-orphan-made-midway.md) brought it.

@@ -1,5 +1,7 @@
 # Bug 212: the judge let no new device catch up in a meeting that ended with its witness's revocation
 
+Status: fixed
+
 **Found by:** running `checker/tests/test_real_run.py` again and again, at `cdeb40f1`.
 
 ## How it showed

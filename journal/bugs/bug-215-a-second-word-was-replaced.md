@@ -1,5 +1,7 @@
 # Bug 215: a later meeting with the same witness took its second word away
 
+Status: fixed
+
 **Found by:** the simulator, in seed 175077173 with wide damage.
 
 ## How it showed

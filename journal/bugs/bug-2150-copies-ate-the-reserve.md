@@ -1,5 +1,7 @@
 # Bug 2150: copies of the store ate the disk's reserve, and the answers stopped
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 2001](bug-2001-a-snapshot-shared-the-live-log.md), which bred it. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2151: a power cut in a shared write counted as damage
 
+Status: fixed
+
 **Found by** [an independent check](../checks/failing-disks-check.md) of the fix of [bug 85](bug-85-an-old-head-hid-a-loss.md), which bred it. **Fixed.**
 
 Six peers called a depot at once, so their commits shared a write. The daemon was killed before the sync, and that write's first page was blanked, as a power cut can leave it. Nothing acknowledged was touched. Yet the start reported damage, and the depot was no longer caught up or confirmed. Release 0.2.0 drops that tail and goes on.

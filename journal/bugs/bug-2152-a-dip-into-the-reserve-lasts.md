@@ -1,5 +1,7 @@
 # Bug 2152: a short dip into the reserve stops the answers for good
 
+Status: fixed
+
 **Found by** [an independent check](../checks/failing-disks-check.md) of the fix of [bug 2012](bug-2012-the-home-uses-up-the-room.md), of which it is the rest. **Fixed.**
 
 A device had 20 MiB free, so its home had an eighth of its room. Another program took 6 MiB for 25 seconds. The home then took all its room, since the disk was in its reserve anyway. Afterwards 2.7 MiB were free, and the device took no roster and refused about teams. That lasts until a person frees room. Release 0.2.0 is in that state from the start.

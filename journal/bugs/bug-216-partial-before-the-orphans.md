@@ -1,5 +1,7 @@
 # Bug 216: a meeting is called partial before any orphan has crossed
 
+Status: fixed
+
 **Found by:** reading, beside the fix of bug 177. An independent check staged it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 217: a link that goes between two rounds of orphans leaves a meeting complete
 
+Status: fixed
+
 **Found by:** reading, beside the fix of bug 178. An independent check staged it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 22: a question that raced with catching up got a yes
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

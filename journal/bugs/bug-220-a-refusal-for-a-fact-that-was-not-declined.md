@@ -1,5 +1,7 @@
 # Bug 220: a device refuses as `fact_awaited` where the simulator knows of no declined fact
 
+Status: fixed
+
 **Found by:** the simulator, in a fresh seed.
 
 **Fixed, in the simulator.** The device's refusal and its reason were right.

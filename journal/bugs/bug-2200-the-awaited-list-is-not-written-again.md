@@ -1,5 +1,7 @@
 # Bug 2200: a failed write of the awaited list is never tried again
 
+Status: fixed
+
 **Found by** reading the ignored results in `ingest/` and `revocations/`. **Fixed.**
 
 The list holds what a full subtree has declined. If no disk took it, it stayed in memory until it next changed. After a restart and a raised allowance, 4 of 260 revoked keys were trusted.

@@ -1,5 +1,7 @@
 # Bug 221: a thief's key dropped out of what is repeated, some fresh keys further on
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 195](bug-195-a-thief-crowds-out-its-own-key.md), by reading, and then shown with real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 222: a meeting that could not be recorded gave no cause
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 223: a backup from just after `join` passed for a new device
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

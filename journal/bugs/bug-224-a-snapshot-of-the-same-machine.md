@@ -1,5 +1,7 @@
 # Bug 224: a snapshot of the same machine began no wait for a second word
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2253: a device cannot leave a failing volume
 
+Status: fixed
+
 **Found by** an independent check of the store. **Fixed.** The fix of bugs [1720](bug-1720-a-second-copy-left-behind.md) and [2011](bug-2011-the-way-back-forgets-revocations.md) bred it, and no release had it.
 
 A file in the former folder could not be read, and the only cures given were to mend the disk or stay on it.

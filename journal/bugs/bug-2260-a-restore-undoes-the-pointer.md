@@ -1,5 +1,7 @@
 # Bug 2260: a restore that overwrites puts the pointer back, and a thief is trusted
 
+Status: fixed
+
 **Found by** an independent check of [the corrections](../checks/corrections-of-the-disk-checked.md). **Fixed.** Release 0.2.0 has it, the fix of bug 1720 ended it, and the fix of [bug 2250](bug-2250-the-guides-backup-drops-the-pointer.md) bred it again.
 
 A depot is backed up. Then `never_restored` is set or changed, and it takes a revocation. The backup is restored over all but `store.revocations`. After a meeting with an uninformed peer, `check` of the thief exits 0, though the latest copy is whole and was never restored.

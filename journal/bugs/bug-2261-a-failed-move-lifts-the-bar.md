@@ -1,5 +1,7 @@
 # Bug 2261: a failed move lets release 0.1.0 in
 
+Status: fixed
+
 **Found by** an independent check of [the corrections](../checks/corrections-of-the-disk-checked.md). **Fixed.** No fix bred it: it is a rest of [bug 2011](bug-2011-the-way-back-forgets-revocations.md), and older than the corrections.
 
 On the way back, `never_restored` is removed while its volume is not mounted. The new program rightly refuses to start, but has already put an empty folder in the bar's place. With `store/` moved away, release 0.1.0 then imports the earlier export, and knows no revocation from since.

@@ -1,5 +1,7 @@
 # Bug 2262: an export eats the disk's reserve, and the answers stop
 
+Status: fixed
+
 **Found by** an independent check of [the corrections](../checks/corrections-of-the-disk-checked.md). **Fixed.** No fix bred it: release 0.2.0 does the same.
 
 An export of 3.75 MiB went to the store's own disk, which had 17 MiB free. It succeeded with no warning. The device then signed no roster, and refused about a team.

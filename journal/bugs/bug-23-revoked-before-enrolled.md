@@ -1,5 +1,7 @@
 # Bug 23: a revocation that came before its key's enrollment was not passed on
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

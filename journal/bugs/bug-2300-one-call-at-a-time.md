@@ -1,5 +1,7 @@
 # Bug 2300: the Bumble example dials nobody during a long meeting
 
+Status: fixed
+
 **Found by** reading, and then a test. **Fixed.**
 
 `Radio.dial` held a lock for the whole call, so a second neighbour waited for the first one's backlog, and the schedule could not know. A call now gives up its turn after 15 s.

@@ -1,5 +1,7 @@
 # Bug 2301: callers beyond max_meetings cut each other before revocations cross
 
+Status: fixed
+
 **Found by** an independent check of a record of requests. **Fixed.**
 
 100 phones called a depot that had 30 revocations. Each beyond the 64th cut an earlier meeting at once, however young, and up to 18 phones went on saying yes.

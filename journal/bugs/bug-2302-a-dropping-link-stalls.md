@@ -1,5 +1,7 @@
 # Bug 2302: a transfer stalls on a link that drops every call
 
+Status: fixed
+
 **Found by** an independent check of [the rule for dialing](../decisions/news-within-a-bound.md). **Fixed.**
 
 The fix of bug 2064 bred it. Calls dropped after 40 KB. After 21 the daemon dialed once in 100 s, although each had carried facts.

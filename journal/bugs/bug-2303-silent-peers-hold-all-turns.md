@@ -1,5 +1,7 @@
 # Bug 2303: paused peers hold all turns for dialing
 
+Status: fixed
+
 **Found by** an independent check of [the rule for dialing](../decisions/news-within-a-bound.md). **Fixed.**
 
 A paused process still accepts TCP, and each such try held a turn for 10 s. With `max_meetings = 2` and six paused peers a revocation waited 29 s, on 0.2.0 too. The fix of bug 2065 bred the case with default settings: 90 paused phones cost 10 s.

@@ -1,5 +1,7 @@
 # Bug 2304: a new enrollment waits behind its own sponsor's earlier ones
 
+Status: fixed
+
 **Found by** an independent check of [the rule for dialing](../decisions/news-within-a-bound.md). **Fixed.**
 
 An admin enrolled four devices while 6,000 of her earlier enrollments crossed at 10 KB/s. None had crossed after 60 s, although the daemon had dialed again. Her roster and a subkey's revocation took 2.6 s. No answer is a wrong yes.

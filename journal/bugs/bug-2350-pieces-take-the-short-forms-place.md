@@ -1,5 +1,7 @@
 # Bug 2350: pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats
 
+Status: fixed
+
 **Found by** [an independent check of the radio](../checks/check-of-radio-and-crowds.md). **Fixed.** The fix of bug 2023 bred it.
 
 The root revoked a tablet with two enrollments. Every second repeat was whole, in two pieces, which 0.2.0 ignores. Such a hearer came into range for the last repeat, lost no frame, and went on trusting the tablet.

@@ -1,5 +1,7 @@
 # Bug 2351: neighbours' short forms silenced the whole one
 
+Status: fixed
+
 **Found by** [an independent check of the radio](../checks/check-of-radio-and-crowds.md). **Fixed.** It was what bug 2023 left beside 0.2.0.
 
 Twelve neighbours of 0.2.0 repeated a deputy's revocation in the short form, so the sender could leave out all its repeats, and never send it whole. A hearer with only the first enrollment went on trusting 3 of 40 keys.

@@ -1,5 +1,7 @@
 # Bug 2352: a sender that holds only one enrollment never sends the whole form
 
+Status: fixed
+
 **Found by** [an independent check of the radio](../checks/check-of-radio-and-crowds.md). **Fixed.** Release 0.2.0 has it too.
 
 The sender held only a tablet's second enrollment, and the hearer only its first. All 12 frames arrived, and the hearer went on trusting the tablet. `forms_to_repeat` goes by the enrollments that the sender holds.

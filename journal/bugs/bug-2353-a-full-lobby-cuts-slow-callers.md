@@ -1,5 +1,7 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
+Status: open (wrong yes). With over 256 callers at once, or a thief who uses up the meetings' memory, a caller can be cut before its revocations cross.
+
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 
 200 phones called a depot that had 30 revocations, with round trips of 300 or 600 ms. In three runs 20, 18 and 16 went on trusting a revoked tablet. With a depot of 0.2.0 they were 15, 0 and 7.

@@ -1,5 +1,7 @@
 # Bug 2354: peers that answer late take the dialed meetings past max_meetings
 
+Status: open (stall). Peers that answer late can take a device's dialed meetings past `max_meetings`.
+
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Open.** The fix of bug 2303 bred it, and names it as a cost.
 
 With `max_meetings = 2` and 24 listed peers whose first bytes took 1.2 s, ten meetings ran at once. Release 0.2.0 ran two. `Turns::hold` gives up the turn after 1 s, and the meeting goes on without one. No answer is wrong, and there is still at most one try for each peer.

@@ -1,5 +1,7 @@
 # Bug 24: a no passed for a yes, in Python and in the shell
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

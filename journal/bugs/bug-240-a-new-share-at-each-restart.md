@@ -1,5 +1,7 @@
 # Bug 240: each restart gave a thief a new share of the spare
 
+Status: fixed
+
 **Found by:** reading the fix of bug 112. It was staged later, on the library.
 
 ## How it showed

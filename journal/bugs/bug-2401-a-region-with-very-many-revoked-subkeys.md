@@ -1,5 +1,7 @@
 # Bug 2401: very many revoked subkeys still fill a partial device's room for orphans
 
+Status: fixed
+
 **Found by** the fix of [bug 2402](bug-2402-subkeys-fill-the-room-for-orphans.md), which leaves it. **Fixed.**
 
 What a region's devices have revoked beyond 8,192 counts in the main lane. So a partial device that has imported 16,384 revoked subkeys of one other region takes no orphan there, and can trust a revoked device under a second sponsor.

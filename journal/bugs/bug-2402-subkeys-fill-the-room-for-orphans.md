@@ -1,5 +1,7 @@
 # Bug 2402: honestly revoked subkeys filled a partial device's room for orphans
 
+Status: partly fixed
+
 **Found by** an independent check of a record of clients' requests. **Partly fixed.** [Bug 2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) and [bug 2450](bug-2450-a-few-subkeys-shut-out-an-orphan.md) are the rest: 260 revoked subkeys can still have the same effect.
 
 A phone imported a whole bundle with 8,480 revoked subkeys of another region. A tablet there was then revoked by one of its two sponsors, who was revoked too. The phone met the root 31 times, never took that orphan, and trusted the tablet.

@@ -1,5 +1,7 @@
 # Bug 2403: a revocation that was too long for the radio was never sent
 
+Status: fixed
+
 **Found by** an independent check of a record of clients' requests. **Fixed.**
 
 Four guardians revoked a coordinator. That takes 301 bytes, and the default radio has 256. Nothing was sent or logged, and a hearer went on saying yes.

@@ -1,5 +1,7 @@
 # Bug 2450: a few revoked subkeys shut a device's orphan out of a partial device
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 2402](bug-2402-subkeys-fill-the-room-for-orphans.md), which misses it. Release 0.2.0 has it too. **Fixed.** [Bug 3100](bug-3100-a-live-signers-room-is-full.md) is a related case.
 
 A partial phone has imported a whole bundle, or has met a teammate that did. A tablet of another region is then revoked, and its revoker falls. The phone finishes six meetings with the root, does not take that orphan, and trusts the tablet under a second sponsor.

@@ -1,5 +1,7 @@
 # Bug 2451: a briefed device trusted revoked devices whose orphans had found no room
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 2051](bug-2051-a-briefing-without-orphans.md), which missed it. **Fixed.**
 
 After 20 handovers of teams and one of a region, a depot briefed a new phone in short meetings. The phone then allowed 4 to 18 of 60 revoked tablets under their second sponsor. One that had finished a meeting denied all.

@@ -1,5 +1,7 @@
 # Bug 2452: a sponsor of release 0.2.0 briefs no new device in short meetings
 
+Status: open (stall). A new device whose sponsor runs 0.2.0 and holds orphans needs that sponsor again after each restart, until a meeting has finished.
+
 **Found by** an independent check of the fix of [bug 2051](bug-2051-a-briefing-without-orphans.md), which bred it. **Partly fixed.**
 
 With 16 orphans among 40,000 facts, a new phone still refused with `not_caught_up` after 30 meetings of 3 s, whichever side dialed. A phone of 0.2.0 answers after one. Nearly every fleet has some orphans.

@@ -1,5 +1,7 @@
 # Bug 2453: a distant thief's orphans delay every briefing
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 2051](bug-2051-a-briefing-without-orphans.md), which bred it. **Fixed.**
 
 A stolen coordinator of another region made 5,000 orphans. A new phone then needed 8 to 10 meetings of 3 s with its sponsor before it answered, against one on release 0.2.0. With 960 honest orphans it needed 2 or 3.

@@ -1,5 +1,7 @@
 # Bug 2454: idle meetings between several regions name all revoked subkeys each time
 
+Status: open (stall). A partial device that meets several other regions can spend 64 KB on each idle meeting.
+
 **Found by** an independent check of the fix of [bug 2043](bug-2043-a-subkey-in-two-scopes.md), which bred it. **Open.**
 
 A partial phone met phones of five other regions in turn, each with 6,000 revoked subkeys. The first meetings took 123 KB, and every later idle one 64 KB. With one such peer it is 5.5 KB, and on release 0.2.0 it is 2.5 KB. No answer is wrong.

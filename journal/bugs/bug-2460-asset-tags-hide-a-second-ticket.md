@@ -1,5 +1,7 @@
 # Bug 2460: a list of asset tags hides a second ticket
 
+Status: fixed
+
 **Found by** an independent check [of two corrections](../checks/corrections-of-the-briefing-checked.md). **Fixed.** The fix of [bug 2723](bug-2723-a-second-ticket-behind-many-keys.md) bred it: a build from before it refuses this message. Release 0.2.0 misses the ticket too.
 
 A message has 2,000 tags from `A0000` on, 12 KB in all, then one revocation, and then a second that has lost its prefix. `import` stores the first and exits 0. With 1,000 tags it refuses, as it should.

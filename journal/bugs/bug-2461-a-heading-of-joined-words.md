@@ -1,5 +1,7 @@
 # Bug 2461: `enroll-all` passes over a column called "TeamName"
 
+Status: fixed
+
 **Found by** an independent check [of two corrections](../checks/corrections-of-the-briefing-checked.md). **Fixed.** No fix bred it: release 0.2.0 has it, and the fix of [bug 2722](bug-2722-a-heading-of-several-words.md) left it.
 
 With `--yes`, a sheet with "TeamName" or "teamID" still enrolls every device in the scope of its sponsor instead of its team's.

@@ -1,5 +1,7 @@
 # Bug 2462: a QR code that was erased from a picture is read
 
+Status: fixed
+
 **Found by** an independent check [of two corrections](../checks/corrections-of-the-briefing-checked.md). **Fixed.** The fix of [bug 2721](bug-2721-transparent-dark-squares.md) bred it anew: release 0.2.0 has it, and the fix of bug 2714 had ended it.
 
 An editor's eraser can make pixels transparent and keep their colours. If one of two codes is so erased, `import` says that the picture has several. If the only code is, `import` stores a revocation that the picture does not show. Cropping avoids both.

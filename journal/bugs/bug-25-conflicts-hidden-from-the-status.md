@@ -1,5 +1,7 @@
 # Bug 25: one scope's conflicts hid another's from the status
 
+Status: open (wrong answer). A stolen coordinator can clear a conflict's flag from `status`.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 250: without a manifest, a flipped bit cost a record of an earlier format
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 55, in one of 39 stories with real daemons.
 
 ## How it showed

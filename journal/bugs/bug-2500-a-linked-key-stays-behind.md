@@ -1,5 +1,7 @@
 # Bug 2500: `join` and `key --passphrase` left the secret behind a linked `secret.key`
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2501: the library's `enroll`, and the API's without a request, took a known or revoked key
 
+Status: fixed
+
 **Found by** an independent review of the design. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2502: an app's paper left the device's earlier keys trusted
 
+Status: fixed
+
 **Found by** an independent review of the known bugs. **Fixed.**
 
 ## How it showed

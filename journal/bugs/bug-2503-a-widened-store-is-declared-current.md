@@ -1,5 +1,7 @@
 # Bug 2503: `declare-current` made a widened store a witness for scopes that it had never seen
 
+Status: fixed
+
 **Found by** an independent check of partial devices. **Fixed.**
 
 ## How it showed

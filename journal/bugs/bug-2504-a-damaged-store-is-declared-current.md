@@ -1,5 +1,7 @@
 # Bug 2504: `declare-current` makes a witness of a store that has noticed a loss
 
+Status: fixed
+
 **Found by** an independent review of the known bugs. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2550: a rescue put back a revoked tablet that its own fallen admin had dropped
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2551: `key --erase` erased the present secret
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.** The fix of [bug 2500](bug-2500-a-linked-key-stays-behind.md) bred it.
 
 ## How it showed

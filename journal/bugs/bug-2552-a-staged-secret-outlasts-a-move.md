@@ -1,5 +1,7 @@
 # Bug 2552: a killed command's copy of a secret outlasted every move, once the key was linked
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.** The fix of [bug 2500](bug-2500-a-linked-key-stays-behind.md) bred it.
 
 ## How it showed

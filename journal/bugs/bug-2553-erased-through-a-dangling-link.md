@@ -1,5 +1,7 @@
 # Bug 2553: `key --erase` called a secret erased whose volume was away
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.**
 
 ## How it showed

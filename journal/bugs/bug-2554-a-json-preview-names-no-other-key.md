@@ -1,5 +1,7 @@
 # Bug 2554: `--json revoke --preview` named none of a device's other keys
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2555: after `compact`, an empty list of later keys is called complete
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2556: a widened store that has lost its manifest can be declared current
 
+Status: fixed
+
 **Found by** an independent check of the tools' fixes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 26: agreeing on more made a device refuse
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 260: a thief with 64 keys pushed out every search that had been cut
 
+Status: fixed
+
 **Found by:** an independent check, by reading.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2601: a complete meeting leaves a quiet revocation behind
 
+Status: fixed
+
 **Found by** the simulator, once [limit E needed a full subtree](../decisions/narrower-excuses.md). **Fixed.** It broke the brief's demand, and B16.
 
 A peer sends an enrollment and its key's revocation. The subtree is full here, so the enrollment is declined, and the revocation is stored as quiet (`ingest/delivery.rs`). The device then meets a third, which has neither. That meeting is `complete`, and the revocation is not offered.

@@ -1,5 +1,7 @@
 # Bug 2602: after a boot, witnesses of one branch leave a device needing its operator
 
+Status: open (stop). A boot stops some answers, if all witnesses in reach lie in one branch.
+
 **Found by** the simulator, once [a power cut no longer excused an operator](../decisions/narrower-excuses.md). **Open.** It breaks promise 10, which lets only limit C need one. The manual has long said that two devices alone refuse about each other after each boot.
 
 A boot looks like an image that was put back. So the device waits for a second word on each key of its witness's chain. If one key is at or above all the witnesses that it can reach, none ever comes, and it refuses about that branch until `declare-current`.

@@ -1,5 +1,7 @@
 # Bug 2603: a device that has kept a copy needs its operator if no whole witness is left
 
+Status: open (stop). So does the loss of the store, if no whole witness is left.
+
 **Found by** the simulator and the history checker, once [limit C needed the loss of every copy](../decisions/narrower-excuses.md). **Open.** It breaks promise 10.
 
 A device that has lost only its store must catch up from a confirmed one. If all that it can reach have lost facts too, or keep less than it does, meetings never end that. A device that has lost nothing has no witness among them either.

@@ -1,5 +1,7 @@
 # Bug 2604: a new admin stops a partial device's answers until its next meeting
 
+Status: open (stall). An admin who reaches only a partial device during its call stops its answers about her teams until the next meeting. On 0.2.0, so does her revocation.
+
 **Found by** the history checker, in short runs of 0.2.0. **Partly fixed.** A partial device is to answer as a whole one would, or refuse as `not_kept`. The refusal is safe, and one meeting with a witness ends it.
 
 What a partial device keeps is worked out from the admins and devices that it holds (`trust/kept.rs`). A new one adds its subtree, on which no meeting has agreed.

@@ -1,5 +1,7 @@
 # Bug 2605: one full tablet anywhere makes every restart count as a boot
 
+Status: open (stall). One full tablet anywhere can make every restart count as a boot.
+
 **Found by** an independent check of the core, on real daemons of 0.2.0. **Open.** It breaks promise 11. No answer is wrong.
 
 A new or booted device has had a second word on every key. But a stolen tablet of another region has filled its allowance, so no meeting is complete. After each restart the device then refuses about its first witness as `unconfirmed`, and `never_restored` keeps no agreement. Revoking the tablet ends it.

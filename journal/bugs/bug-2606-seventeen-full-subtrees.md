@@ -1,5 +1,7 @@
 # Bug 2606: seventeen full subtrees make every meeting `cut`
 
+Status: fixed
+
 **Found by** an independent check of the core, on real daemons of 0.2.0. **Fixed.**
 
 A stolen coordinator fills the subtrees of 17 puppets. Every meeting between honest devices then ran to its end, but was reported as `cut`, named no subtree, and made `meet` exit with 1.

@@ -1,5 +1,7 @@
 # Bug 2607: a revoked thief is a lone depot's only witness, for itself
 
+Status: open (wrong yes). Without `news_within`, a revoked thief can stay a lone depot's only witness.
+
 **Found by** reading: the manual admits it, and `news_within` ends it. But that is off by default. **Open.**
 
 All of a depot's agreements with honest devices have expired. A tablet that was revoked meanwhile calls, and the depot says yes for it on its word alone, as often as it comes.

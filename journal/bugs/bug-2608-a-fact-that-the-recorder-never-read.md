@@ -1,5 +1,7 @@
 # Bug 2608: the history checker fails a fact that its recorder never read
 
+Status: fixed
+
 **Found by** repeating `test_real_run`: one of 20 runs failed with "nobody signed some of". **Fixed**, in the recorder.
 
 An admin below a root listed a new fact, and was stopped before the recorder had read it. Its store was then wiped, and no other device had the fact. It was probably a bulletin, which nobody asks for, but the record cannot show that.

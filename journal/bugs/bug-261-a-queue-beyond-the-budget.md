@@ -1,5 +1,7 @@
 # Bug 261: one meeting's queue could exceed the memory of all meetings
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 54, by reading.
 
 ## How it showed

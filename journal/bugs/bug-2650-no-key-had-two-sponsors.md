@@ -1,5 +1,7 @@
 # Bug 2650: the checkers gave no key two sponsors
 
+Status: fixed
+
 **Found by** work on the enrollment guards, and confirmed by an independent check of the judges. **Fixed.**
 
 To get a second consent, both checkers copied `secret.key` to a new folder and ran `join` there. That works with 0.1.0. Since 0.2.0 the file's last line is the open request, so `join` with another sponsor's invitation makes a fresh key. The scenes `second-sponsor` and `control-notice` thus enrolled two different keys, and passed without testing anything about a second sponsor.

@@ -1,5 +1,7 @@
 # Bug 2651: a void request is enrolled
 
+Status: fixed
+
 **Found by** [a check of the tools](../checks/check-of-the-tools.md#seen-and-left). **Fixed.**
 
 A device asks one sponsor, and then another, which erases the first key's secret. The second enrolls it, and all the admins meet. The first can still enroll the old request, and so trusts a key that only a backup may hold.

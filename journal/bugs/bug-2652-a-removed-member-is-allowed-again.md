@@ -1,5 +1,7 @@
 # Bug 2652: a removed member is allowed again, although nobody added him
 
+Status: open (wrong yes). A higher roster wins although it undoes a removal, and a revoked admin's removals fall with her.
+
 **Found by** a reading of the limits, where it is limit F. **Open.**
 
 A removal is only an absence from one roster. The member is allowed again if an admin who was away signs a higher version, or if the admin who removed him is revoked.

@@ -1,5 +1,7 @@
 # Bug 270: `import` during a repair dropped the revocation
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

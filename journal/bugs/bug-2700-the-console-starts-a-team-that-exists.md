@@ -1,5 +1,7 @@
 # Bug 2700: the console signs a first roster unasked, and shuts a team out
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 A standby admin who had met nobody added a device. The page warned only of staleness, and signed version 1 with the new key alone. That conflicted with the real version 1, so no roster was in force and all members were denied.

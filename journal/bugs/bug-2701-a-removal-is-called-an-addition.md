@@ -1,5 +1,7 @@
 # Bug 2701: settling a conflict, a removal is called an addition
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 One admin took a tablet off, while another gave it a fresh key. The console said "One admin added it" of that key, and ticking it cleared the flag. It said the same of any removed member if version 1 was in conflict too. `roster sign` said that it brought nobody back.

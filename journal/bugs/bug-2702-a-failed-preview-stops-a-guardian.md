@@ -1,5 +1,7 @@
 # Bug 2702: a guardian who lacks a key's enrollment cannot agree in the console
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 A spare tablet that had met nobody since an admin's enrollment scanned a petition, and got "This cannot be done". `meetsync cosign` agreed to the same petition.

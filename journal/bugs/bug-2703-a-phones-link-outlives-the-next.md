@@ -1,5 +1,7 @@
 # Bug 2703: a phone's console outlives the next link
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 The manual says that a link ends with the next one. A phone that had been let in could still revoke after `meetsync console`, since only the endpoint of the same kind was replaced.

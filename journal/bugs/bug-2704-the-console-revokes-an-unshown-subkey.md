@@ -1,5 +1,7 @@
 # Bug 2704: the console's rescue revokes a subkey that it never showed
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 A subkey that was enrolled while the dialog was open was revoked, since the page ran `rescue --yes`, which planned afresh. One ticked risk also stood for any that had come since.

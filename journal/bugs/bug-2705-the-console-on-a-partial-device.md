@@ -1,5 +1,7 @@
 # Bug 2705: the console says false things of scopes that are not kept
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 On a partial device the page took "I hold none" for "there is none" in five places.

@@ -1,5 +1,7 @@
 # Bug 2707: an admin of two teams can use the console for only one
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 The page said "This device can add only to north/water", and had no "Edit the roster" for the other team. `enroll` worked.

@@ -1,5 +1,7 @@
 # Bug 2708: six tabs stop the console, which blames the daemon
 
+Status: fixed
+
 **Found by** an independent check of the clients, on release 0.2.0. **Fixed.**
 
 Each tab's stream of events held one of the browser's six connections. One tab now holds the stream, under a Web Lock, and tells the others. Ending the stream of hidden tabs would not have helped six windows.

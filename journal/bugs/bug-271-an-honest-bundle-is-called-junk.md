@@ -1,5 +1,7 @@
 # Bug 271: `import` refused an honest bundle, with a false reason
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

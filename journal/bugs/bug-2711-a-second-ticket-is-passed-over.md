@@ -1,5 +1,7 @@
 # Bug 2711: a second ticket that has lost its prefix is passed over
 
+Status: fixed
+
 **Found by** [a check of plain use](../checks/plain-use-checked.md). **Fixed.**
 
 It was taken for words around the first, so `import` exited 0 with one of two revocations. `ticket::find` now knows such a ticket by its checksum, before or behind the first, and refuses as it does for two whole ones. A rule on long words alone would have refused a message with a key or a link in it.

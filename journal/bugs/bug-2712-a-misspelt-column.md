@@ -1,5 +1,7 @@
 # Bug 2712: `enroll-all` signs its rows without a misspelt column
 
+Status: fixed
+
 **Found by** [a check of plain use](../checks/plain-use-checked.md). **Fixed.**
 
 A heading such as `teams` counted as the organisation's own. With `--yes`, each device was enrolled for good in the sponsor's scope and on no roster.

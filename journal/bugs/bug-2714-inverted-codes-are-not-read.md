@@ -1,5 +1,7 @@
 # Bug 2714: an inverted or transparent QR code is not read
 
+Status: fixed
+
 **Found by** an independent review of release 0.2.0. **Fixed.**
 
 The decoder reads only dark codes on a light ground, and transparency was dropped. The picture is now laid on white, and searched inverted too. The console, which sends a JPEG, lays it on grey.

@@ -1,5 +1,7 @@
 # Bug 2715: of several QR codes in a picture, one is taken in silence
 
+Status: fixed
+
 **Found by** an independent review of release 0.2.0. **Fixed.**
 
 The search ended at the first size at which any code was read, and a second often shows only at another. Of 30 synthetic photographs with two codes, 16 gave one of them with no word.

@@ -1,5 +1,7 @@
 # Bug 272: seven revocations by a thief filled the QR code
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2722: `enroll-all` passes over a column called "Team name"
 
+Status: fixed
+
 **Found by** [a check of the fixes to the console and its input](../checks/console-fixes-checked.md). **Fixed.**
 
 The fix of bug 2712 caught only headings that are one slip away. With `--yes`, "Team name", `team_id` or "Team (optional)" still enrolled every device for good in the scope of its sponsor, and on no roster. A heading that has a lacking column as one of its words, also in the plural, now stops the batch too.

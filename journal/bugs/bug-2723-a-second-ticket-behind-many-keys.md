@@ -1,5 +1,7 @@
 # Bug 2723: a second ticket is still passed over behind 16 keys
 
+Status: fixed
+
 **Found by** [a check of the fixes to the console and its input](../checks/console-fixes-checked.md). **Fixed.**
 
 The fix of bug 2711 tried the starts of the first 16 long words, and a key is one. It also missed a ticket that had lost only its colon, stood in italics or was wrapped early. `import` exited 0 with one of two revocations.

@@ -1,5 +1,7 @@
 # Bug 2725: the console does not read a transparent code in a middle shade
 
+Status: fixed
+
 **Found by** [a check of the fixes to the console and its input](../checks/console-fixes-checked.md). **Fixed.**
 
 The fix of bug 2714 lays a picture on grey, where a grey or coloured code does not show. A photo in which no code is found is now tried on white too.

@@ -1,5 +1,7 @@
 # Bug 273: bundles left out the revocation of a key that is cut off
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 274: after 256 old revocations, the radio never sent most of a crate's
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 275: the bindings' `finish` dropped revocations that had arrived
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

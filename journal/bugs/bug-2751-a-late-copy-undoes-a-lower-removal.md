@@ -1,5 +1,7 @@
 # Bug 2751: `handover recover` undid a removal that its device held
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 Alma signed versions 3 and 4, which were cut off with her leaver. The successor removed x at version 3. Alma heard of that, recovered, and x was allowed everywhere.

@@ -1,5 +1,7 @@
 # Bug 2752: `--seen CODE` signed the key that the dry run had left out
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 After `handover recover --except lost --dry-run`, `--seen CODE` without `--except` enrolled the lost tablet. `Takeover::leave_out` kept the basis of the whole plan.

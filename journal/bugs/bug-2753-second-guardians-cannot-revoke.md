@@ -1,5 +1,7 @@
 # Bug 2753: the guardians under a second sponsor could not revoke
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A key had other guardians under each of two sponsors. The petition named the first ones, `cosign` refused the second, and `revoke` counted by the first quorum. So the library's search for an enrollment that the cosignatures fit was out of reach.

@@ -1,5 +1,7 @@
 # Bug 2754: `handover recover` made a conflict that let in a member whom both admins had removed
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 Alma's removal of x and y was cut off. The successor removed x at the same version. Her copy put that version in conflict, and the one before, with both, came into force. The plan had no LOOK, since it asked the store before the copy.

@@ -1,5 +1,7 @@
 # Bug 2755: "costs nothing", and the revocation shut a subkey out of its team
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A subkey with a second sponsor stays trusted, so the preview counted it as surviving. But it acts for the teams of each sponsor.

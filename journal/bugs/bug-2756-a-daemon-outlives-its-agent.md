@@ -1,5 +1,7 @@
 # Bug 2756: a daemon could not revoke once its ssh-agent had restarted
 
+Status: open (stop). A daemon that has its key only from ssh-agent must be restarted once the agent's socket changes.
+
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 
 The daemon keeps the socket of its start. After a new login `revoke` failed, and said to start the agent, which did not help.

@@ -1,5 +1,7 @@
 # Bug 2757: `join` ended a daemon that took its encrypted key from ssh-agent
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 `join` and `rescue` restart the daemon with a fresh encrypted key. No agent holds that, so a daemon with no passphrase file and no terminal exited.

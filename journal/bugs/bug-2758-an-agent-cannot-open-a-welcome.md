@@ -1,5 +1,7 @@
 # Bug 2758: with a key in ssh-agent, `accept` dropped the members' secret in silence
 
+Status: open (stop). A key in ssh-agent cannot open a welcome, so its device answers nothing until a meeting brings the members' secret.
+
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 
 An agent only signs, so it cannot open the secret in a welcome. `accept` said nothing, and the refusal that followed said to accept the welcome.

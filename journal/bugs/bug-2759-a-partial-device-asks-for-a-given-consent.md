@@ -1,5 +1,7 @@
 # Bug 2759: a partial device asked for a consent that was given and accepted
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 `handover status` on a phone that keeps another team said "Yet to run `handover consent`". The consent lay in a subtree that it does not keep, and only a handover that looked complete was refused.

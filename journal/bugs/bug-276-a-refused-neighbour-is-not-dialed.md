@@ -1,5 +1,7 @@
 # Bug 276: a neighbour that had been refused was not dialed once it was enrolled
 
+Status: fixed
+
 **Found by:** an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 277: the judge called a true conflict made up, since nobody had read one of its rosters
 
+Status: fixed
+
 **Found by:** the independent check of the frozen promises, at `1673254b`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 2770: `handover recover` took the copy of a removal for a new one
 
+Status: fixed
+
 **Found by** an independent check of the handover's fixes. **Fixed.** The first fix was undone.
 
 The fix of [bug 2751](bug-2751-a-late-copy-undoes-a-lower-removal.md) bred it. The leaver removed x, and alma, who had heard, put him back. After her recovery x was denied everywhere, even where the roster in force had listed him.

@@ -1,5 +1,7 @@
 # Bug 2772: a guardian under a second sponsor cannot always ask the first guardians
 
+Status: open (stall). Guardians on 0.2.0 refuse a petition that names another sponsor's guardians, and the console counts a guardian of two enrollments under only one.
+
 **Found by** an independent check of the handover's fixes. **Partly fixed.**
 
 The fix of [bug 2753](bug-2753-second-guardians-cannot-revoke.md) bred it. Ana's petition now names her own fellows. If they are away, and she asks the key's first guardians, her console calls their true answers forged. The bindings use the same `is_genuine`. Guardians on 0.2.0 refuse to cosign it.

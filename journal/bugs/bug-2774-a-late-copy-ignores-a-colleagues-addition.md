@@ -1,5 +1,7 @@
 # Bug 2774: `handover recover` shut out a member whom a colleague had put back
 
+Status: fixed
+
 **Found by** an independent check of the handover's fixes. **Fixed.** The first fix was undone.
 
 The fix of [bug 2751](bug-2751-a-late-copy-undoes-a-lower-removal.md) bred it. The root removed x. Bea, who had heard, put him back, and alma edited on. Both were cut off with their leaver. Alma recovered first, and her rosters lacked x, since only her own or a live addition counted.

@@ -1,5 +1,7 @@
 # Bug 2775: `accept` told every subkey to fetch the members' secret
 
+Status: fixed
+
 **Found by** an independent check of the handover's fixes. **Fixed.**
 
 The fix of [bug 2758](bug-2758-an-agent-cannot-open-a-welcome.md) bred it. Its warning blamed ssh-agent and advised a meeting, but no subkey is given the secret or a meeting.

@@ -1,5 +1,7 @@
 # Bug 2776: `handover recover` shuts out a member whom the successor has added
 
+Status: fixed
+
 **Found by** an independent check of the handover's fixes. **Fixed.**
 
 Release 0.2.0 has it too. Alma's versions 2 and 3 are cut off. The successor adds b at version 2. Alma holds that, and recovers. Her version 3 comes into force, and b is denied until someone adds him again. The plan does not name him.

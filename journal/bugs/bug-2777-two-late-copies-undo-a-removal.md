@@ -1,5 +1,7 @@
 # Bug 2777: two admins who recover at once undo a removal that both hold
 
+Status: fixed
+
 **Found by** an independent check of the handover's fixes. **Fixed.**
 
 Release 0.2.0 has it too. It is what remains of [bug 2754](bug-2754-a-late-copy-makes-a-conflict.md). Alma and bea each have a cut-off version 2, and the successor removes x at version 2. Both hear of that, and recover before they meet again. Each settles her conflict with a version 3 of her own. Those conflict too, so version 1 is in force, and x is allowed.

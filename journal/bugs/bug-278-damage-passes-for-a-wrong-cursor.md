@@ -1,5 +1,7 @@
 # Bug 278: damage in the record at a cursor passed for a wrong cursor
 
+Status: fixed
+
 **Found by:** an independent tester of the core.
 
 ## How it showed

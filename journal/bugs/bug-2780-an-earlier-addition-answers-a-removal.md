@@ -1,5 +1,7 @@
 # Bug 2780: `handover recover` lets a colleague's earlier addition undo a removal
 
+Status: fixed
+
 **Found by** an independent check of the corrections to the tools. **Fixed.**
 
 The fix of [bug 2774](bug-2774-a-late-copy-ignores-a-colleagues-addition.md) bred it, and names it as a cost. Release 0.2.0 has it too, and the fix of bug 2751 had closed it.

@@ -1,5 +1,7 @@
 # Bug 2781: `handover recover` overlooks a later removal below an answered one
 
+Status: fixed
+
 **Found by** an independent check of the corrections to the tools. **Fixed.**
 
 The fix of [bug 2770](bug-2770-a-copied-removal-counts-as-new.md) bred this case. Release 0.2.0 has it too, and the fix of bug 2751 had closed it.

@@ -1,5 +1,7 @@
 # Bug 2782: `handover recover` takes two removals in one second for one
 
+Status: fixed
+
 **Found by** an independent check of the corrections to the tools. **Fixed.**
 
 The fix of [bug 2770](bug-2770-a-copied-removal-counts-as-new.md) bred it, and names it as a cost. Release 0.2.0 has it too, and the fix of bug 2751 had closed it.

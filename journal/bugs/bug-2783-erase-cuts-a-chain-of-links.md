@@ -1,5 +1,7 @@
 # Bug 2783: `key --erase` removes a link through which `secret.key` leads
 
+Status: fixed
+
 **Found by** an independent check of the corrections to the tools. **Fixed.**
 
 The fix of [bug 2500](bug-2500-a-linked-key-stays-behind.md) bred it, and that of [bug 2551](bug-2551-erase-takes-the-present-secret.md) missed it. Release 0.2.0 does not have it.

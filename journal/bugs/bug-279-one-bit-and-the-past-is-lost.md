@@ -1,5 +1,7 @@
 # Bug 279: one flipped bit could still make a device catch up again
 
+Status: fixed
+
 **Found by:** an independent tester of the core.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 28: a revoked tablet still held a trusted key
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 280: an old key was kept if the present one was not trusted
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 281: the guide's restore destroyed a key made since the backup
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 282: one slow sync held up a handover twenty times as long
 
+Status: fixed
+
 **Found by:** an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 283: a paper or a datagram left a device's earlier key trusted, unseen
 
+Status: fixed
+
 **Found by:** reading the operator's commands after the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
 
 ## How it showed

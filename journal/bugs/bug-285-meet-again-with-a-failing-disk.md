@@ -1,5 +1,7 @@
 # Bug 285: a meeting that the device's own disk had cut was only to be tried again
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 201](bug-201-a-removed-working-directory.md).
 
 ## How it showed

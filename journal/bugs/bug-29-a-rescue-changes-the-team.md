@@ -1,5 +1,7 @@
 # Bug 29: a rescue put a dropped member back, and dropped others
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 290: once the sponsor was revoked, a device's earlier key was not even named
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 291: `revoke` ended an earlier key that its sponsor knew as an admin's
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
 
 ## How it showed

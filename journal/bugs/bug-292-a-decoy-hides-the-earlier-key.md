@@ -1,5 +1,7 @@
 # Bug 292: a thief's decoy hid a device's earlier key
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
 
 ## How it showed

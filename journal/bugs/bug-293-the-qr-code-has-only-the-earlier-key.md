@@ -1,5 +1,7 @@
 # Bug 293: the QR code had a stolen tablet's earlier key, and not its present one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 272](bug-272-a-thief-fills-the-qr-code.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 294: a revoked thief's orphans stop the import of an honest bundle
 
+Status: open (stall). A stranger's file can fill the room for facts that come ahead of their chains, and an import ignores allowances.
+
 **Found by:** an independent check of the fix of [bug 273](bug-273-bundles-leave-out-orphans.md).
 
 That fix brought it.

@@ -1,5 +1,7 @@
 # Bug 295: after a compaction and a provision, `enroll` took a cut-off key for a new one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 182](bug-182-a-compacted-key-counts-as-new.md).
 
 ## How it showed

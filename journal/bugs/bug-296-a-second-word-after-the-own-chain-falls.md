@@ -1,5 +1,7 @@
 # Bug 296: the simulator faulted a due refusal, after a device's own chain had fallen
 
+Status: fixed
+
 **Found by:** an independent check, in seed 7202153 with wide damage.
 
 ## How it showed

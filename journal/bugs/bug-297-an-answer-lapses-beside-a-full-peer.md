@@ -1,5 +1,7 @@
 # Bug 297: an answer lapses when the peer's disk is full
 
+Status: fixed
+
 **Found by:** an independent check, in simulator seed 351001913, one of 8,000.
 
 ## How it showed

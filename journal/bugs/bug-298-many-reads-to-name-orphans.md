@@ -1,5 +1,7 @@
 # Bug 298: a meeting makes more reads than its bytes pay for
 
+Status: fixed
+
 **Found by:** an independent check, in simulator seed 351007300, one of 8,000.
 
 ## How it showed

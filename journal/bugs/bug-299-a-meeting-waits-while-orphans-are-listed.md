@@ -1,5 +1,7 @@
 # Bug 299: after a flood, a short meeting waits while the orphans are listed
 
+Status: open (stall). So can the fall of thousands of revoked keys, until maintenance has listed them.
+
 **Found by:** playing the twelve scenarios, shortened, at `64cc276a`. They had last been played at `fe23e1f`, before the fix of bug 13, with no violation.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 30: a rescue made a team's admin an admin of everything
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 300: the second copy's folder was not made again
 
+Status: fixed
+
 **Found by:** an independent tester of the core, under load. A check of the spare's fixes isolated it.
 
 ## How it showed

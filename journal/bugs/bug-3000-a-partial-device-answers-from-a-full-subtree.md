@@ -1,5 +1,7 @@
 # Bug 3000: a partial device allowed a removed member where whole devices had no room
 
+Status: open (wrong yes). A device that keeps one team answers on another such device's word, although a root has called their region full.
+
 **Found by** an independent check of the core. **Fixed.**
 
 ## How it showed

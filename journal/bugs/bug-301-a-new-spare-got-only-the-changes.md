@@ -1,5 +1,7 @@
 # Bug 301: a spare that was deleted got only the later changes
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 208.
 
 ## How it showed

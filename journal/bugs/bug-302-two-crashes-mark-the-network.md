@@ -1,5 +1,7 @@
 # Bug 302: two crashes in a row marked the whole network
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 208 and 240, which had caused it.
 
 ## How it showed

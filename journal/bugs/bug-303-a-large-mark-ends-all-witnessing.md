@@ -1,5 +1,7 @@
 # Bug 303: a mark over many enrollments ended all witnessing
 
+Status: fixed
+
 **Found by:** reading the fix of bug 113. An independent check of that fix staged it, on the library.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 304: a failing file of the spare kept its twin from being written
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 209.
 
 ## How it showed

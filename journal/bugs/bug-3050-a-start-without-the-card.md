@@ -1,5 +1,7 @@
 # Bug 3050: a start without the volume of `never_restored` splits the second copy
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.** Release 0.2.0 has it.
 
 The card was not mounted at one start, which began a new copy under the mount point. A revocation went there. With the card back and the store restored, the thief vouched for itself. A restored store also started without the card that had the revocation.

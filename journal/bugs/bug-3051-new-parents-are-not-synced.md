@@ -1,5 +1,7 @@
 # Bug 3051: a power cut takes a new device's whole folder
 
+Status: fixed
+
 **Found by** the first run of `test_power_cuts.py`. **Fixed.** Release 0.2.0 has it.
 
 `join` made `devices/tablet` and printed its request. After a power cut the key was gone, since only the last of the new folders had its name synced. A store, a snapshot and a second copy were made in the same way. On ext4 the order of the journal hides this.

@@ -1,5 +1,7 @@
 # Bug 3053: after a full disk, the second `join` asks to erase a key that nobody has seen
 
+Status: fixed
+
 **Found by** the first run of `test_disk_was_full.py`. **Fixed.**
 
 The disk filled after `join` had written a new key, and before it had marked that as fresh. The next `join` took it for a used key that had lost its past, and wanted `--give-up-key`.

@@ -1,5 +1,7 @@
 # Bug 3054: an unreadable note of a device's past counts as none
 
+Status: fixed
+
 **Found by** reading the callers of `read_note`. **Fixed.**
 
 A device had caught up from a thief's snapshot. A full disk had blanked its seal, and the file `sources` could not be read. It then passed for a second word, and a wiped peer said yes for the thief.

@@ -1,5 +1,7 @@
 # Bug 3055: an app that is killed in `provision` brings a stolen key back
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.** Release 0.2.0 has it.
 
 The half-filled store opened with no error. It had a tablet's enrollment and not its revocation, and passed that on to a depot that had denied the tablet. A second `provision` said that the folder was not empty.

@@ -1,5 +1,7 @@
 # Bug 3056: a start with a locked key store ends an app's answers
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 A background start on a locked phone failed, and the next one was stale until a meeting. The start had taken the note at rest, and renewed the seals, before it asked the key store to sign.

@@ -1,5 +1,7 @@
 # Bug 3057: a partial device's `provision` drops a device's revocation
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.** Release 0.2.0 has it.
 
 The snapshot had a tablet's revocation, and not its enrollment. The partial store left it out, met a teammate that had only the enrollment, and trusted the tablet.

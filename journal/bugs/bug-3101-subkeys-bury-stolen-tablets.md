@@ -1,5 +1,7 @@
 # Bug 3101: after a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer
 
+Status: open (wrong yes). After a wipe, old subkeys' revocations can crowd out that of a fallen region's tablet.
+
 **Found by** an independent check of the operator's tools. **Partly fixed.** Release 0.2.0 has it too.
 
 A region had revoked 40 tablets and 6,800 subkeys, and its coordinator fell. The root's store was wiped, and filled from its own export. Three complete meetings then gave a new device 4 of the 40.

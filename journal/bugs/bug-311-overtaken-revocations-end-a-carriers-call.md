@@ -1,5 +1,7 @@
 # Bug 311: a thief's revocations ended a cut-off carrier's call
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 20.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bugs 312 and 313: a revoked thief's orphans went ahead of honest ones
 
+Status: fixed
+
 **Found by:** an independent check of the second fix of bug 146, which caused both.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 314: a cut-off carrier does not hand over the revocation of a teammate
 
+Status: fixed, within its fallen subtree's room
+
 **Found by:** an independent check of the fix of bug 20. It is older than that fix.
 
 **Partly fixed.** It is open for a key of which the peer holds no enrollment.

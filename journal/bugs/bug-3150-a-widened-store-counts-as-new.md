@@ -1,5 +1,7 @@
 # Bug 3150: a widened device took its sponsor's old snapshot for a second word
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A partial phone heard of a revocation, and was put back to an image of its disk. It was widened, and provisioned from an old snapshot of its sponsor's. The thief then vouched for itself.

@@ -1,5 +1,7 @@
 # Bug 3151: one stolen tablet kept a wiped device unconfirmed
 
+Status: open (stall). A stolen admin who has filled her subtree at every witness keeps a wiped device from being a witness. So does a stolen tablet, if the second copy is lost too.
+
 **Found by** an independent check of the core. **Partly fixed.**
 
 A tablet had filled its allowance on every witness, with other junk on each. A wiped coordinator held a little of it. After 60 finished meetings she still doubted that tablet, so she was no witness and signed no bulletin.

@@ -1,5 +1,7 @@
 # Bug 3152: a distant thief's revoked devices delay a new device's first answer
 
+Status: fixed
+
 **Found by** an independent check of the core. **Fixed.** Release 0.2.0 has it too.
 
 A stolen admin of the south enrolled and revoked 20,000 devices. A new phone of the north then needed 20 meetings of 3 s with its sponsor before it answered, instead of one. No answer is wrong.

@@ -1,5 +1,7 @@
 # Bug 32: a leaver's thief had the successor sign what it never saw
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

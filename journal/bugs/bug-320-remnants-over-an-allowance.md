@@ -1,5 +1,7 @@
 # Bug 320: an allowance kept acknowledged facts from being rebuilt
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 207.
 
 ## How it showed

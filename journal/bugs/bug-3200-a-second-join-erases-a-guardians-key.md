@@ -1,5 +1,7 @@
 # Bug 3200: a second `join` erased a guardian's key with no question
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 Ana's key was named as an admin's guardian before she joined. She scanned a wrong invitation, and then the right one, which erased that key unasked. When the admin was stolen, her team could not revoke her.

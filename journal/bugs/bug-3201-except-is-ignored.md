@@ -1,5 +1,7 @@
 # Bug 3201: `handover accept --except` passed over a key further down
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A successor left out a tablet that a team's admin had enrolled. The command said nothing, the admin's daemon signed the tablet again, and it outlasted the leaver.

@@ -1,5 +1,7 @@
 # Bug 3202: settling a conflict, the console ticked a removed member as being on every list
 
+Status: fixed
+
 **Found by** an independent check of the apps. **Fixed.**
 
 One admin removed a member while two others each signed five versions. The team's view had only the top four conflicts and did not say so. The console never saw the removal, and signed him in again.

@@ -1,5 +1,7 @@
 # Bug 3203: lists and views did not say that their device lacks facts
 
+Status: fixed
+
 **Found by** `test_every_reading.py`. **Fixed.**
 
 That test plays a seeded history, and puts each reading operation of the API to a partial, a new, a compacted and a whole device. It fails if an operation is on none of its lists.

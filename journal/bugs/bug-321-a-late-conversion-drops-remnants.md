@@ -1,5 +1,7 @@
 # Bug 321: a late conversion dropped the records that waited for lost enrollments
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 207, whose journal had named it as a limit.
 
 ## How it showed

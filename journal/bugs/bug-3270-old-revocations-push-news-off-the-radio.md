@@ -1,5 +1,7 @@
 # Bug 3270: in an old network, the radio never sent most of a team's new revocations
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 130 teams had each lost two tablets, and one team revoked six more. A depot in reach went on trusting three or four of them if the sender had restarted before its modem was on, or had lately caught up on the old ones.

@@ -1,5 +1,7 @@
 # Bug 3271: a radio did not send a revocation whose enrollment it lacked
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 A station imported the urgent code of a tablet that was enrolled since its last meeting. It sent nothing, and a depot in reach went on trusting the tablet.

@@ -1,5 +1,7 @@
 # Bug 3272: a Bluetooth app that was called while it dialed never dialed again
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 An app of `clients/bluetooth` dialed an address that had just changed, and a third phone called it. Once that had happened to two apps, a revocation did not cross between them in 75 s.

@@ -1,5 +1,7 @@
 # Bug 3273: a roster's removal or a subkey's revocation waits behind an honest backlog
 
+Status: open (wrong yes). Only the latest 32 rosters and revocations of subkeys overtake a backlog, and the peer says yes until the others have crossed.
+
 **Found by** an independent check of the core. **Partly fixed.**
 
 A coordinator dropped a member while her daemon sent 10,500 facts of 100 teams to a gate at 100 kbit/s. The gate said `allowed` for 97 s more, against 2.5 s with no backlog.

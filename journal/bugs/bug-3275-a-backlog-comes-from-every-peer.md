@@ -1,5 +1,7 @@
 # Bug 3275: a backlog is fetched from every listed peer at once
 
+Status: open (stall). A backlog is fetched from every listed peer at once.
+
 **Found by** an independent check of the core. **Open.**
 
 On one shared link of 1,000 kbit/s, a wiped device answered after 20 s and 2.1 MB with one listed address, and after 105 s and 18.7 MB with twelve. It costs time and bytes, and no answer is wrong.

@@ -1,5 +1,7 @@
 # Bug 33: a handover copied a subkey's enrollment
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3300: a folder that is restored from nothing starts without its card
 
+Status: fixed
+
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Fixed.** It is a rest of [bug 3050](bug-3050-a-start-without-the-card.md).
 
 A tablet's folder was lost, and restored as the guide says. The card with `never_restored` was not mounted yet. The tablet began a new copy under the mount point, and said yes for a key whose revocation was on the card.

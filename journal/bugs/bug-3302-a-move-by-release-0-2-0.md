@@ -1,5 +1,7 @@
 # Bug 3302: no start after release 0.2.0 has moved the second copy
 
+Status: open (stop). If release 0.2.0 has moved the second copy of a device with a blank seal, and the former folder is gone, the upgrade starts only once two files are deleted.
+
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Partly fixed.** The fix of [bug 2260](bug-2260-a-restore-undoes-the-pointer.md) bred it.
 
 A device goes back to 0.2.0. There `never_restored` is changed, and the former folder is deleted. After the next upgrade it does not start, since the bar still names that folder. Nothing is lost, and deleting the two files that the refusal names ends it.

@@ -1,5 +1,7 @@
 # Bug 3303: a short dip into the reserve can still last
 
+Status: fixed
+
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Fixed.** It is the rest of [bug 2152](bug-2152-a-dip-into-the-reserve-lasts.md).
 
 Seven daemons had 0.4 to 9 MiB above the reserve, and lost 1 to 18 MiB for a while.

@@ -1,5 +1,7 @@
 # Bug 3304: a half store that release 0.2.0 has used is discarded
 
+Status: fixed
+
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Fixed.** The fix of [bug 3055](bug-3055-a-killed-provision-brings-a-key-back.md) bred it.
 
 An app is killed in `provision`, and its very next start is with release 0.2.0. That ignores the file `unfinished`, catches up, and acknowledges a roster. After the next upgrade the store is emptied. Revocations stay, but other facts that no peer has are lost. The program's own `provision` stages its store, and leaves no such file.

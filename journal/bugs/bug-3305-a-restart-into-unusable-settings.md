@@ -1,5 +1,7 @@
 # Bug 3305: `join` still ends the daemon if its settings can be read but not used
 
+Status: fixed
+
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Fixed.** It is the rest of [bug 3250](bug-3250-a-restart-into-bad-settings.md).
 
 While the daemon ran, `keep` was narrowed, or `never_restored` got a folder that cannot be used. `join` then changed the key, and the daemon did not come back. Nothing is lost.

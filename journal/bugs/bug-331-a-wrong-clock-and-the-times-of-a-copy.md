@@ -1,5 +1,7 @@
 # Bug 331: a wrong clock hid a copy, and made an original look like one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 181](bug-181-a-backup-from-before-the-upgrade.md), with real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3320: in a large network, a partial device refuses about a region that has room
 
+Status: open (stop). A device that keeps a region of over 252 MB refuses as `no_room` until a root raises that allowance, although whole devices have room.
+
 **Found by** an independent check of the fix of bug 3000, which bred it. **Open.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3322: after going back to 0.2.0, a device forgot all that it awaited
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 775](bug-775-a-disk-that-shows-room-and-takes-nothing.md), which bred it. **Fixed.**
 
 ## How it showed

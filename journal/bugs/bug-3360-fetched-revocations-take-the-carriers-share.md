@@ -1,5 +1,7 @@
 # Bug 3360: old revocations that a device fetched left no room for new ones
 
+Status: fixed
+
 **Found by** an independent check of what crosses in meetings. **Fixed**, by undoing its cause. The fix of bug 771 bred it.
 
 A partial phone under repair called a carrier twelve times, and fetched its old revocations of subkeys. Twenty tablets were then revoked. The carrier's share of the home was used up, so the phone kept only their names, and a third device that met it trusted 15 of them after the repair.

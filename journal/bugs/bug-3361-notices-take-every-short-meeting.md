@@ -1,5 +1,7 @@
 # Bug 3361: a partial device's notices took every short meeting
 
+Status: fixed
+
 **Found by** an independent check of what crosses in meetings. **Fixed.** The fix of bug 1721 bred it.
 
 With 300 notices of its own outside `keep`, each idle meeting took 46 KB instead of 2.5, and a new subkey did not cross in six meetings of 3 s.

@@ -1,5 +1,7 @@
 # Bug 3362: after a wipe, a thief's puppets pushed the oldest revocations out of the offer
 
+Status: fixed
+
 **Found by** an independent check of what crosses in meetings. **Fixed.** The fix of bug 3101 bred it.
 
 Of 400 stolen tablets below a fallen coordinator, 180 crossed in three complete meetings, where all had before. Keys that have revoked others took turns with the oldest, and a thief can make such keys.

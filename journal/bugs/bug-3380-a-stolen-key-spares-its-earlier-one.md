@@ -1,5 +1,7 @@
 # Bug 3380: a stolen key could have its earlier one spared
 
+Status: fixed
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Fixed.** The fix of [bug 1015](bug-1015-a-request-without-its-trail.md) bred it.
 
 The thief of a moved tablet signed its sponsor's word again, with the earlier key marked as an admin's. `revoke` then left that key trusted, with a warning, where it used to end both.

@@ -1,5 +1,7 @@
 # Bug 3381: `--except` was refused for a key that the leaver had once taken over
 
+Status: fixed
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Fixed.** The fix of [bug 3201](bug-3201-except-is-ignored.md) bred it.
 
 Dana took a tablet over from ivo, and revoked him. When she left, her successor could not leave the tablet out, and was advised to do without `--except`, which takes it over.

@@ -1,5 +1,7 @@
 # Bug 3382: `roster conflicts` and `fleet` did not say that their device lacks facts
 
+Status: fixed
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Fixed.** The fix of [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) had left it.
 
 A new or partial device printed just "No conflicts." while a team had one. The API gave a `gap`, and the Rust client dropped it, so `--json` had none either.

@@ -1,5 +1,7 @@
 # Bug 3383: a device that caught up after an admin fell called its lists complete
 
+Status: open (wrong answer). A device that knew of an admin, and was away while she signed and was then revoked, lacks those cut-off facts, and yet calls its lists and a device's later keys complete. So does one that she enrolled, and that first caught up after its rescue.
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
 
 A tablet moves to a sponsor who is then revoked. Its old admin loses her store, and catches up. Cut-off facts do not travel, so she lacks what a compacted device does. Yet `later-keys` was empty and complete, and her lists had no `gap`.

@@ -1,5 +1,7 @@
 # Bug 3385: `--except` does not say that a key with new terms was taken over before
 
+Status: fixed
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Fixed.** The fix of [bug 3201](bug-3201-except-is-ignored.md) left it.
 
 A successor takes a tablet over, and the leaver then raises its allowance. He accepts again with `--except` for it. That leaves out the new terms and exits 0, and the tablet outlasts the leaver. Nothing is signed unseen, but he is not told to revoke it.

@@ -1,5 +1,7 @@
 # Bug 34: after two handovers in a row, a device stopped following
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3400: `handover recover` undid a removal whose edit it never got
 
+Status: fixed
+
 **Found by** an independent check of late copies. **Fixed.** The fix of [bug 2770](bug-2770-a-copied-removal-counts-as-new.md#how-it-ended) bred one of its two ways.
 
 Bea removed x, and omar edited on. Her edit was cut off before it reached alma, who saw only that omar's roster lacked x. Alma's recovery let x back in, with no dispute and no flag. It did so if she had once removed x and put him back, which was new, or if her version was as high as omar's, which was older.

@@ -1,5 +1,7 @@
 # Bug 3402: `handover recover` restores an edit that its admin had settled against
 
+Status: fixed
+
 **Found by** an independent check of late copies. **Fixed.**
 
 Omar's addition of b conflicts with alma's edit. She settles that with `roster sign`, without b, and is cut off. Her recovery keeps b. The plan lists him, but does not dispute him. The fix of [bug 2776](bug-2770-a-copied-removal-counts-as-new.md#how-it-ended) bred that. Likewise it drops a member whom omar had removed and she had kept, which is older. `roster remove` or `roster add` mends either.

@@ -1,5 +1,7 @@
 # Bug 3420: a lost removal is not awaited below a lost conflict
 
+Status: open (wrong yes). If a full disk declines over 16 rosters, a removal below a declined conflict may not be awaited.
+
 **Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), of which it is a rest. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3421: signing a lost roster anew did not end the refusal
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), which bred it. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3422: `declare-current` still confirms some stores that have lost a roster
 
+Status: partly fixed
+
 **Found by** [an independent check](../checks/gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Partly fixed.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 3423: the history checker failed a roster that was numbered above a lost one
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), which bred it. **Fixed**, in the judge.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 3440: the pieces of more than 256 revocations never joined
 
+Status: fixed
+
 **Found by** [an independent check of the radio's news](../checks/check-of-the-radios-news.md), on real daemons. **Fixed.** The fix of bug 3270 bred it for a backlog of many teams. For one team it is older.
 
 With `kiss_max_bytes = 100`, a station got 300 revocations of one team. After 3,000 frames, none lost, a depot had taken none. Of 600 in 60 teams it had about 35 after 1,500 frames, and 256 before that fix.

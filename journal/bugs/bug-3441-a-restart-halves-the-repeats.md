@@ -1,5 +1,7 @@
 # Bug 3441: after a restart, orphans took the latest revocations' repeats
 
+Status: fixed
+
 **Found by** [an independent check of the radio's news](../checks/check-of-the-radios-news.md), on real daemons. **Fixed.** The fixes of bugs 3270 and 3271 bred it.
 
 A station with eight new revocations and twelve orphans restarted. A depot missed its first 200 turns, and went on trusting two of the eight. Before those fixes it got all.

@@ -1,5 +1,7 @@
 # Bug 3442: after a restart, all but the latest revocations never go whole
 
+Status: open (wrong yes). After a restart, a radio whose packets hold no whole revocation sends only its nine latest whole, so a hearer that knows another sponsor can miss the others.
+
 **Found by** [an independent check of the radio's news](../checks/check-of-the-radios-news.md), on real daemons. **Partly fixed.** It is what is left of [bug 2352](bug-2352-the-sender-knows-only-one-enrollment.md).
 
 A station knew a tablet only by its second sponsor, and a depot only by its first. Ten more revocations came, and the station restarted before its modem was on. All 77 frames arrived, and the depot trusted the tablet.

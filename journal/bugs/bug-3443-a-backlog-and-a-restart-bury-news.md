@@ -1,5 +1,7 @@
 # Bug 3443: a backlog and then a restart kept a team's news off the radio
 
+Status: fixed
+
 **Found by** [an independent check of the radio's news](../checks/check-of-the-radios-news.md), on real daemons. **Fixed.** The fix of bug 3270 left it.
 
 One meeting brought a station six new revocations and 600 old ones, and it restarted before its modem was on. A depot went on trusting three of the six.

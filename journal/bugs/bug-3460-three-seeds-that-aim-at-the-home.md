@@ -1,5 +1,7 @@
 # Bug 3460: three of 1,000 seeds that aim at the home fail
 
+Status: fixed
+
 **Found by** the simulator, at `260534a6`, with `--from 3300000000 --seeds 1000 --at-home`. **Fixed,** but for the third seed, which is [bug 4000](bug-4000-a-lost-seal-and-a-kill.md).
 
 ## 3300000859: a revocation is lost unnoticed

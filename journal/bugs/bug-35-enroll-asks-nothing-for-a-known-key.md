@@ -1,5 +1,7 @@
 # Bug 35: `enroll` asked nothing for a key that was enrolled
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

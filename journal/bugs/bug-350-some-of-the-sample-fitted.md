@@ -1,5 +1,7 @@
 # Bug 350: one revoked key that fitted hid all that a peer held back
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 351: the roster of an admin whose revocation had no place let keys in
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 352: a position in one log was taken for one in another
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
 ## How it showed

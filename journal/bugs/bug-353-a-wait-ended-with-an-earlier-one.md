@@ -1,5 +1,7 @@
 # Bug 353: the wait below a tablet ended with an earlier one below its admin
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 355: a stolen deputy makes its admin's new keys wait
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
 ## How it showed

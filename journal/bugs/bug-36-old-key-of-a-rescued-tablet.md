@@ -1,5 +1,7 @@
 # Bug 36: the console offered a rescued tablet's old key for the tablet
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 360: a device erased the key that vouched for its open request
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 280](bug-280-an-old-key-outlives-a-fallen-new-one.md).
 
 ## How it showed

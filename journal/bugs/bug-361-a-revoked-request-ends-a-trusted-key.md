@@ -1,5 +1,7 @@
 # Bug 361: the revocation of a key that was never enrolled ended the trusted one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 280](bug-280-an-old-key-outlives-a-fallen-new-one.md).
 
 ## How it showed

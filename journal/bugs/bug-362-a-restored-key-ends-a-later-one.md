@@ -1,5 +1,7 @@
 # Bug 362: a key from a backup ended a later one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 281](bug-281-a-restore-destroys-a-key.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 363: one bundle's orphans stopped the import of the next
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 294](bug-294-a-thiefs-orphans-stop-an-import.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 364: a full disk was blamed on the paper
 
+Status: fixed
+
 **Found by:** an independent check of the operator's commands.
 
 ## How it showed

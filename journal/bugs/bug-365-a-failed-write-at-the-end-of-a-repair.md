@@ -1,5 +1,7 @@
 # Bug 365: one failed write at the end of a repair made a device catch up again
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 279](bug-279-one-bit-and-the-past-is-lost.md).
 
 ## How it showed

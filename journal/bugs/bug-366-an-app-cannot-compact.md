@@ -1,5 +1,7 @@
 # Bug 366: an app was told to compact, and could not
 
+Status: fixed
+
 **Found by:** an independent check of the refusals' cures.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 37: a guardian was not told that the asker is revoked
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 370: a bad sector under a fact that was once pending stopped every answer
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 206, which caused it. A second check staged it.
 
 ## How it showed

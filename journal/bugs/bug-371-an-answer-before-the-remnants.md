@@ -1,5 +1,7 @@
 # Bug 371: an answer came from an older roster before the remnants were back
 
+Status: open (wrong yes). After damage, an older roster can allow a removed member if the device was killed just as the lost one came, stopped with less than 1 MiB above its reserve, or a period after nobody could bring it.
+
 **Found by:** an independent check of the fix of bug 207, by reading. A check of the fix of bug 320 staged it.
 
 ## How it showed

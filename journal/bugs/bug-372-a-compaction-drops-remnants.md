@@ -1,5 +1,7 @@
 # Bug 372: a compaction dropped the records that waited for a declined enrollment
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug 207, by reading. A check of the fix of bug 320 staged it in the library, and not with real daemons.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 38: a forged cosignature was shown as a guardian's
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

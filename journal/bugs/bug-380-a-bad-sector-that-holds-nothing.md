@@ -1,5 +1,7 @@
 # Bug 380: a bad sector that held nothing stopped all answers
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 302](bug-302-two-crashes-mark-the-network.md), which had caused it.
 
 ## How it showed

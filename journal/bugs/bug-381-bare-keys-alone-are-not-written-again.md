@@ -1,5 +1,7 @@
 # Bug 381: a removed spare was not written again for bare keys alone
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 300 and 301.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 382: enrollments that were held took room to be barred again
 
+Status: fixed
+
 **Found by:** an existing test, in an independent check of [the barred keys](bug-02-declined-revocations-wait-in-the-spare.md#barred-keys), which had caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 39: a consent was signed on checks that had gone out of date
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

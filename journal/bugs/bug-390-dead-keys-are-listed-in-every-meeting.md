@@ -1,5 +1,7 @@
 # Bug 390: a revoked thief's dead keys cost every meeting seconds
 
+Status: fixed
+
 **Found by:** an independent check of [the inquiry](bug-146-a-large-dead-subtree.md#the-inquiry), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 391: one orphan kept short meetings beside a large dead subtree from completing
 
+Status: fixed
+
 **Found by:** an independent check of [the inquiry](bug-146-a-large-dead-subtree.md#the-inquiry), which caused it.
 
 ## How it showed

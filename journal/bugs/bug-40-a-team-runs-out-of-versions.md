@@ -1,5 +1,7 @@
 # Bug 40: a thief left a team with no version to sign
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 400: the judge said that events were skipped, after a backup from before a wipe was put back
 
+Status: fixed
+
 **Found by:** the independent check of the frozen promises, at `ba525c28`.
 
 ## How it showed

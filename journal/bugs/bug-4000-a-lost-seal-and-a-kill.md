@@ -1,5 +1,7 @@
 # Bug 4000: a kill after a failed write of the seal counts as a boot
 
+Status: open (stop). A kill just after a failed write of the seal counts as a boot, so the device waits for a second word.
+
 **Found by** the simulator: 3300000888 with `--at-home`, and 3300000220 and 3300000739 with `--resuming`. **Open.** No answer is wrong.
 
 A seal that cannot be renewed is removed, or made hollow, so that no older backup passes for current. Maintenance writes it again within ten seconds of the disk's recovery. A start before that waits for a second word, as after a boot. If all witnesses lie in one branch, that needs an operator, which is [bug 2602](bug-2602-witnesses-of-one-branch-need-an-operator.md).

@@ -1,5 +1,7 @@
 # Bug 4050: a failed read at a start passed for damage
 
+Status: fixed
+
 **Found by** the simulator, with seed 4100001640. **Fixed.** The last fix of [bug 990](bug-990-a-start-needs-a-write.md) bred it.
 
 A device was killed in a commit, and its disk failed some reads at the next start. It then said that its store was damaged, although no file was.

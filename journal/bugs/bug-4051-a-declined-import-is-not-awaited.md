@@ -1,5 +1,7 @@
 # Bug 4051: a removal that a full disk declined in an import was not awaited
 
+Status: fixed
+
 **Found by** an independent check of the core. **Fixed.**
 
 `import` failed on a full disk. Once there was room, the device allowed the member whom that roster removes. Had a peer brought it, the device would have refused as `fact_awaited`.

@@ -1,5 +1,7 @@
 # Bug 41: a link among the welcomes destroyed the admin's key
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

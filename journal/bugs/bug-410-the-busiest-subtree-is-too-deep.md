@@ -1,5 +1,7 @@
 # Bug 410: two revoked subkeys draw the wait away from their admin
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 350 to 354.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4100: a witness vouched for a roster that it knew to be outdated
 
+Status: open (wrong yes). A witness's warning that it lacks a roster is not passed on, so two devices that have caught up from it can allow the removed member on each other's word.
+
 **Found by** an independent check of the core. **Fixed.**
 
 A depot had verified a removal, and its full disk had declined it, or damage had taken it. It refused about that team itself. But a gate said `allowed` on its word, also one that had known better before a wipe.

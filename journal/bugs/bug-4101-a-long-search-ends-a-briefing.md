@@ -1,5 +1,7 @@
 # Bug 4101: many rosters ended a new device's briefing
 
+Status: fixed
+
 **Found by** the simulator, once [the news](bug-3273-a-removal-waits-behind-a-backlog.md) had changed the order of a saved seed. **Fixed.**
 
 A briefed device refused every question as `not_caught_up`, although no older roster had come into force.

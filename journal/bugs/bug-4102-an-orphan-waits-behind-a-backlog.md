@@ -1,5 +1,7 @@
 # Bug 4102: a revocation waits behind a backlog if its carrier lacks the enrollment
 
+Status: open (wrong yes). A revocation waits behind a backlog if its carrier lacks the key's enrollment, and has 32 later ones of that kind.
+
 **Found by** an independent check of the core. **Partly fixed.**
 
 A driver who lacked 8,000 enrollments needed two or three meetings of 3 s to revoke five tablets at a gate. Wiped, in a network of 40,000 devices, he needed 14 and 26.

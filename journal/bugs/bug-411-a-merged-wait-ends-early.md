@@ -1,5 +1,7 @@
 # Bug 411: a merged wait ends while a tablet below it is full
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 350 to 354.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 412: nothing is awaited below a ninth sponsor
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 350 to 354.
 
 ## How it showed

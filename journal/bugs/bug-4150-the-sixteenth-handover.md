@@ -1,5 +1,7 @@
 # Bug 4150: the 16th honest handover of a region could not be completed
 
+Status: open (stall). After 15 handovers to successors whom no root enrolled, a device two levels below follows no more until it is compacted.
+
 **Found by** an independent check of the operator's tools. **Partly fixed:** wherever the device or a root chose the successors.
 
 Coordinators rotated. At the 16th, the team's admin never signed again, and her tablets fell with the leaver. A compaction did not help, since it keeps her consents and their chains.

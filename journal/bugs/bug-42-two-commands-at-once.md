@@ -1,5 +1,7 @@
 # Bug 42: two commands at once lost a key, or nicknames
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

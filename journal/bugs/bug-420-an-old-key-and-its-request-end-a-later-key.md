@@ -1,5 +1,7 @@
 # Bug 420: a key from a backup, with its request, ends a later key
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 362](bug-362-a-restored-key-ends-a-later-one.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4200: the room for orphans was counted anew for each message
 
+Status: open (stall). After a wipe or a region's fall, a partial phone takes up to 4,096 old revocations of other regions, which cuts a few short meetings. No test shows it.
+
 **Found by** an independent check of the core. **Partly fixed.**
 
 A wiped depot offers every revoked subkey as an orphan, and so does any device after a region's fall. A partial phone took 4,096 and handed them on. Two phones with the same accepted facts then needed 9 meetings of 3 s, 7 of them cut, and 15 s of a server's processor. No answer was wrong, and a revocation beside them took 64 ms.

@@ -1,5 +1,7 @@
 # Bug 4201: one stolen tablet stops a partial device's denials for its team
 
+Status: open (stall). While a listed member's subtree is full, a partial device refuses, and does not deny, that team's unlisted keys.
+
 **Found by** an independent check of the core. **Open.** Release 0.2.0 has it too.
 
 A listed tablet signed 40,000 subkeys. After twelve finished meetings with whole devices, a gate that kept the region said `not_agreed` about a removed member. A whole gate said `denied`.

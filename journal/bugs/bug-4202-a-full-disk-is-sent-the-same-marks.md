@@ -1,5 +1,7 @@
 # Bug 4202: a full disk is sent the same revoked subkeys in every meeting
 
+Status: open (stall). A full disk is sent the same revoked subkeys in every meeting, until it has room. No test shows it.
+
 **Found by** an independent check of the core. **Fixed,** but for the wasted bytes. Release 0.2.0 has it too.
 
 3,000 tablets had each replaced three subkeys, and a gate's disk was full. The root also held the revocations of 15 subkeys that the gate trusted. After 15 meetings of 3 s it still said `trusted` for 5 to 10, with no progress. With room, all had crossed after 8. Uncut, each meeting moved 2.5 to 3.9 MB again.

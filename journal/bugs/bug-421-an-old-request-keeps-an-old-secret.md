@@ -1,5 +1,7 @@
 # Bug 421: a request from a backup keeps an old secret on the device
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 362](bug-362-a-restored-key-ends-a-later-one.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4250: the console says "No rosters are in conflict" on a partial device
 
+Status: fixed
+
 **Found by** reading the console against the API. **Fixed.**
 
 The API's lists say by `gap` that another device may show more. The console did not read it. So a partial or new device said that no rosters are in conflict, and a compacted one showed nobody to rescue, with no caveat.

@@ -1,5 +1,7 @@
 # Bug 4251: `roster remove` by nickname took off only a rescued device's old key
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A member was rescued and put back with `roster add`, so the roster listed both keys. Another admin's nickname still meant the old one. Her `roster remove` exited with 0, and the device stayed allowed.

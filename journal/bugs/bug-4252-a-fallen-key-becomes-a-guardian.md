@@ -1,5 +1,7 @@
 # Bug 4252: a revoked or cut-off key was taken as a guardian
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 After a theft and the team's rescue, the coordinator invited a new admin with the guide's line. Her nicknames still meant the erased keys, so the team could never revoke that admin. A revoked tablet got a vote in the same way.

@@ -1,5 +1,7 @@
 # Bug 4253: the guide's way back from a total loss left most branches refusing
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 The guide said to provision two devices and to declare one current. If that one lay under the root that had signed the snapshot, the other had the word of only one branch, and four of seven devices refused for good.

@@ -1,5 +1,7 @@
 # Bug 4254: `allowance raise` did not say that a standing deputy must raise too
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A sponsor raised a team's allowance in time, and the team still refused at the default. An allowance holds for one chain, and what a team signs stands under its deputy's too.

@@ -1,5 +1,7 @@
 # Bug 4256: a hearer dropped the revocation of a cut-off key, and later trusted that key
 
+Status: open (wrong yes). A hearer drops the datagram of a cut-off key if the fallen admin or the key itself signed it, or if it names only a successor's enrollment.
+
 **Found by** an independent check of the clients. **Partly fixed.**
 
 A depot heard by radio of a sponsor's revocation, and then of its tablet's, which it dropped. A second sponsor's enrollment then made the tablet trusted. In the other order it was denied.

@@ -1,5 +1,7 @@
 # Bug 4258: an app's request for a second sponsor passed for a newcomer's
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 An admin who lacked the cut-off enrollment enrolled a stolen key unasked. The bindings did not set `keeps_key`, as the program does. Now they do.

@@ -1,5 +1,7 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
+Status: open (wrong yes). A bulletin lists only 256 of the revoked keys that have no live enrollment at its signer, and clears the others.
+
 **Found by** an independent check of the core. **Partly fixed.**
 
 A root and a coordinator got a new tablet's revocation by QR code, without its enrollment. Their later bulletins cleared it, so a depot with `news_within` went on serving the thief.

@@ -1,5 +1,7 @@
 # Bug 4261: a revocation that came before its enrollment dialed nobody
 
+Status: fixed
+
 **Found by** an independent check of the core, and one of the clients. **Fixed.**
 
 A hub scanned the code of a tablet that had been enrolled lately. Its listed peers trusted that tablet for up to six minutes more.

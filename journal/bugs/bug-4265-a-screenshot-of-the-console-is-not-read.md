@@ -1,5 +1,7 @@
 # Bug 4265: half the screenshots of the console's code for three revocations could not be read
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 Their modules are three pixels wide. The reader enlarged only images of up to 750 pixels, so only cropped ones. It now doubles those of up to 1,500 too, if the first search has found nothing.

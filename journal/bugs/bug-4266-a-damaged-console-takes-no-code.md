@@ -1,5 +1,7 @@
 # Bug 4266: the console of a damaged device offered no way to scan a revocation
 
+Status: fixed
+
 **Found by** an independent check of the clients. **Fixed.**
 
 Every page showed only the error of `status`, although such a store takes revocations. That page now has the button.

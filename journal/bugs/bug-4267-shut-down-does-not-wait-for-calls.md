@@ -1,5 +1,7 @@
 # Bug 4267: `open` just after `shut_down` can find the folder in use
 
+Status: open (cost). In an app, `open` just after `shut_down` finds the folder in use while another thread's call goes on.
+
 **Found by** an independent check of the clients. **Open.**
 
 A call on another thread holds the device until it returns, and `shut_down` does not wait for it. Nothing is lost, and a later `open` works. No fix was tried: a call may be waiting in the app's key store, or be the caller of `shut_down`, so a plain wait can hang.

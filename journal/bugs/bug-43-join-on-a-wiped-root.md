@@ -1,5 +1,7 @@
 # Bug 43: `join` wrote over a wiped root's credentials
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

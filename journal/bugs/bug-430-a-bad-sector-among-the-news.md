@@ -1,5 +1,7 @@
 # Bug 430: a bad sector under an everyday fact cuts every meeting with an inquiry
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 390](bug-390-dead-keys-are-listed-in-every-meeting.md), which caused it.
 
 ## How it showed

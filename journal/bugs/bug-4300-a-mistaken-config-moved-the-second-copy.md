@@ -1,5 +1,7 @@
 # Bug 4300: a mistaken config moved the second copy, and a restore then forgot a revocation
 
+Status: open (loss). After a change of `never_restored`, a former folder that took no write still vouches if a restore brings the setting back.
+
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 
 An operator appended a setting that `config.toml` had already, and imported a revocation. The command moved the second copy off the card that `never_restored` named. After the disk was put back to an image, the card vouched for it, and one meeting with the thief gave `allowed`. A misspelt `never_restored`, or a lost file, did the same.

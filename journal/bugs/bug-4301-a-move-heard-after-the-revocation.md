@@ -1,5 +1,7 @@
 # Bug 4301: nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards
 
+Status: partly fixed
+
 **Found by** an independent check of the operator's tools. **Fixed,** with [bug 4461](bug-4461-the-log-does-not-show-who-knew.md).
 
 A stale admin revoked a tablet at once, as the guide says. It had moved. One meeting later she allowed its new key, and nothing said so. That is the rest of [bug 514](bug-514-a-tablet-that-has-moved.md), which named later keys only in the moment of revoking.

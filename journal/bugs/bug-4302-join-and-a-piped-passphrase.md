@@ -1,5 +1,7 @@
 # Bug 4302: `join` ended a daemon whose passphrase came by a pipe
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 The guard of bug 2757 asked only whether the passphrase's path exists. A pipe gives its text once, so the restart failed. The guard now demands a regular file, and `join` refuses before it erases anything.

@@ -1,5 +1,7 @@
 # Bug 431: a lost card that could not be read stopped every answer, and `compact` too
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4350: `declare-current` still confirmed some old stores
 
+Status: open (wrong answer). `declare-current` accepts an old store that is restored again after its first commit has failed. No test shows it.
+
 **Found by** [an independent check](../checks/store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Fixed.**
 
 A backup that lacks a removal is restored as the field guide says, and the operator wrongly says that the folder was only moved. The store became a witness in these cases:

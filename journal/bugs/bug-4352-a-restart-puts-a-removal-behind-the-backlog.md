@@ -1,5 +1,7 @@
 # Bug 4352: after a restart, every roster waits behind a backlog
 
+Status: fixed
+
 **Found by** [an independent check](../checks/store-fixes-checked.md). **Fixed.** Release 0.2.0 has the same wait with no restart.
 
 A carrier held 5,800 rosters that a gate lacked, got a removal, and was restarted. At 100 kbit/s the gate denied the member only after 53 to 55 s, against 4.5 to 5.1 s without the restart. Each was run three times.

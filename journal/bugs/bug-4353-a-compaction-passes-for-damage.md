@@ -1,5 +1,7 @@
 # Bug 4353: work that a compaction overtook said that the store was damaged
 
+Status: fixed
+
 **Found by** an independent check of the store's fixes. **Fixed.** The fix of bug 371 made it likely.
 
 A `compact` beside arriving rosters logged "maintenance failed … the store is damaged (it was compacted during this call)", in three of three runs. Nothing was lost. Two other checks each saw the same words once, from an `import` and from a second compaction.

@@ -1,5 +1,7 @@
 # Bug 4370: a cut-off enrollment keeps a revocation from being passed on
 
+Status: fixed
+
 **Found by** the simulator: seed 4100004755 on `2d3048cc`. **Fixed.** It is a case that the fix of [bug 2601](bug-2601-a-quiet-revocation-in-a-complete-meeting.md) missed.
 
 A full subtree declines a key's enrollment, so its revocation is stored as quiet. The carrier also holds an enrollment of that key by a fallen sponsor. It then has a complete meeting without offering the revocation, and that peer trusts the key once it gets the live enrollment.

@@ -1,5 +1,7 @@
 # Bug 4371: a session calls a revoked peer admitted
 
+Status: fixed
+
 **Found by** the simulator: seed 4100003159 on `2d3048cc`. **Fixed.** Nothing was sent to the peer, and no verdict was wrong.
 
 The operator hands in the peer's revocation while a meeting waits for its link. `Session::is_admitted` and `peer_chain` still named the peer until the session's next call. The judge asked after a job of the session's worker.

@@ -1,5 +1,7 @@
 # Bug 4372: a device that holds few facts gives up on its peer's long survey
 
+Status: open (stall). On a slow link, a device that holds few facts cuts a meeting as idle while its peer asks about thousands of keys in a full subtree.
+
 **Found by** the simulator: `--bulletins --seed 4100005300` on `2d3048cc`. **Open.** Nothing is lost, and the meeting is reported as cut.
 
 Where a subtree is full, each side [surveys](bug-15-full-subtrees.md) the keys that it trusts there. The other side counts those names as progress only up to twice the number of its own facts (`Probing::note_peers_probe`), "as many as the two can have in common".

@@ -1,5 +1,7 @@
 # Bug 4373: the simulator blames five sound devices
 
+Status: fixed
+
 **Found by** [the last 100,000 seeds](../checks/the-last-100000-seeds.md), which has the stories. **Fixed.** All five still failed on `2d3048cc`, and pass there with only these changes.
 
 | seed | what the simulator does now | what bounds it |

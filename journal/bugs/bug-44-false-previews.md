@@ -1,5 +1,7 @@
 # Bug 44: previews were false
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 440: a thief's false account makes honest keys wait
 
+Status: open (stall). A thief's false account stops the answers about a full subtree's later keys for a period.
+
 **Found by:** an attack on the fix of bug 412, by its author.
 
 **Open.**

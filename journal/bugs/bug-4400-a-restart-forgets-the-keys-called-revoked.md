@@ -1,5 +1,7 @@
 # Bug 4400: a restart gave the yes back to keys that their admin had called revoked
 
+Status: fixed
+
 **Found by** [an independent check of the news in meetings](../checks/check-of-the-news-in-meetings.md). **Fixed.** The fix of [bug 78](bug-78-a-cut-meeting.md#keys-below-the-carrier) had left it.
 
 An admin's meeting with a gate was cut after 29 of her 200 revocations. The gate refused about the other 171 tablets. It had `never_restored`, and after a restart it said `trusted` for all of them.

@@ -1,5 +1,7 @@
 # Bug 4401: keys that their admin had called revoked got a yes until a silent link timed out
 
+Status: fixed
+
 **Found by** [an independent check of the news in meetings](../checks/check-of-the-news-in-meetings.md). **Fixed.** The fix of [bug 78](bug-78-a-cut-meeting.md#keys-below-the-carrier) had left it.
 
 An admin had named 200 revoked tablets to a gate when her link went silent. The gate said `trusted` for 30 s more.

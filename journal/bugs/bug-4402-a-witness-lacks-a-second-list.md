@@ -1,5 +1,7 @@
 # Bug 4402: a witness vouched for a roster that it knew to be double-signed
 
+Status: fixed
+
 **Found by** [an independent check of the news in meetings](../checks/check-of-the-news-in-meetings.md). **Fixed.** The fix of [bug 4100](bug-4100-a-witness-lacks-a-roster.md) had left it.
 
 A depot's full disk had declined an admin's second version 2, which puts version 1 in force. The depot refused about the team. On its word a gate said `allowed` for a key that only the first version 2 lists.

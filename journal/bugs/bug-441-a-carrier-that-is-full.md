@@ -1,5 +1,7 @@
 # Bug 441: revocations stayed with a carrier that was full
 
+Status: fixed
+
 **Found by:** an attack on the fix of bug 412, by its author.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 442: revocations stay with a full carrier of an earlier release
 
+Status: ended: [such a peer gets no exchange](../decisions/older-peers.md)
+
 **Found by:** the fix of [bug 441](bug-441-a-carrier-that-is-full.md), of which it is the rest.
 
 **Fixed if the carrier dials. Otherwise open.**

@@ -1,5 +1,7 @@
 # Bug 4421: a whole device denies a listed member's subkey
 
+Status: open (wrong answer). A whole device denies a trusted key whose further enrollment as a listed member's subkey has not reached it. A flood in that member's team makes this last.
+
 **Found by** an independent check of the fix of bug 4201. **Open.** No fix of that bug bred it.
 
 In both cases of [bug 4420](bug-4420-a-partial-device-denies-a-members-subkey.md) a whole gate says `denied`, until the enrollment reaches it. The key must be trusted by another enrollment, since an unknown one is refused.

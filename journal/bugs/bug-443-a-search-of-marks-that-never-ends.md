@@ -1,5 +1,7 @@
 # Bug 443: beside a thief's revoked subkeys, short meetings are always cut
 
+Status: open (stall). Over ten thousand of a thief's revoked subkeys can keep short meetings `cut`, and fewer on a weak link or with a peer of 0.2.0.
+
 **Found by:** an independent check of the fix of bug 441, with real daemons. That fix brought it. **Partly fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4442: a backup from before both folders were moved did not start
 
+Status: fixed
+
 **Found by** [an independent check](../checks/check-of-the-homes-label.md). **Fixed.** The fix of the daemon's case of [bug 1720](bug-1720-a-second-copy-left-behind.md) bred it.
 
 A device's folder and its `never_restored` are moved together, and it runs there. Then a backup from before the move is restored. It asks for the former path, although that very folder is in place. Nothing is lost, and the refusal names the two files to delete. `2d3048cc` starts.

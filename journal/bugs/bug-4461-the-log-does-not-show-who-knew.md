@@ -1,5 +1,7 @@
 # Bug 4461: a revoker who heard of a move from a snapshot was not told of the new key
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 4301](bug-4301-a-move-heard-after-the-revocation.md), which left it. **Fixed.**
 
 A stolen device's new key stayed trusted with no note, if its revoker:

@@ -1,5 +1,7 @@
 # Bug 4480: a full subtree's revocation stays behind after a wipe or an upgrade
 
+Status: open (wrong yes). A revocation from a full subtree is not passed on after a `provision` or an upgrade, if a fallen sponsor has enrolled that key too, and its signer has fallen or is the key itself.
+
 **Found by** [an independent check](../checks/check-of-the-seeds-fixes.md). **Partly fixed.** It is older than the fix of [bug 4370](bug-4370-a-dead-enrollment-keeps-a-revocation-quiet.md), which left it.
 
 A carrier holds a revocation as quiet, since its subtree was full. It is wiped, and provisioned from a snapshot in which a fallen sponsor has enrolled that key. A third daemon has two complete meetings with it, gets the live enrollment from another, and says `trusted`.

@@ -1,5 +1,7 @@
 # Bug 4481: a provisioned device passes on what a refused thief has planted
 
+Status: fixed
+
 **Found by** [an independent check](../checks/check-of-the-seeds-fixes.md). **Fixed.** `2d3048cc` has it too. No verdict is wrong.
 
 A revoked admin hands a depot 3,000 revocations of her puppets. A daemon that holds their enrollments takes 32 from the depot, which is within [the bound](bug-481-a-revoked-thief-plants-revocations.md). From a device that was provisioned from the depot, it takes 2,363.

@@ -1,5 +1,7 @@
 # Bug 45: a snapshot that nobody vouched for left a fleet stale for good
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 4501: a full disk kept only the name of a notice
 
+Status: fixed
+
 **Found by** the simulator, `--bulletins --seed 4200010185`. **The judge was wrong.** No fix of the product bred it.
 
 A full disk refused a notice as `DiskFull`. The home kept only the key's name, so the revocation was not in force once there was room. The device refused about that key.

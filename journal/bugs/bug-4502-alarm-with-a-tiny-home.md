@@ -1,5 +1,7 @@
 # Bug 4502: a device with a tiny home needed its operator
 
+Status: fixed
+
 **Found by** the simulator, `--bulletins --seed 4200002923`. **It is a case of bug 1341,** which the judge did not recognise. No fix of the product bred it.
 
 The home has 105 bytes for revocations and 1 for names. The device ended in the alarm, which no meeting cures.

@@ -1,5 +1,7 @@
 # Bug 4503: one of two facts with the same short id never crossed
 
+Status: fixed
+
 **Found by** the simulator, `--seed 4200006242`. **Fixed.** No recent fix bred it.
 
 A meeting ended with "some facts could not be reconciled", and a root's enrollment had not crossed.

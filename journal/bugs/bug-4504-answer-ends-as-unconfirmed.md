@@ -1,5 +1,7 @@
 # Bug 4504: an answer ended as unconfirmed in a meeting with a further witness
 
+Status: fixed
+
 **Found by** the simulator, `--seed 4200011084`. **The judge was wrong.** No fix of the product bred it.
 
 A device with small allowances answered about a key that is enrolled below two roots. With the same facts, it then refused as `Unconfirmed`.

@@ -1,5 +1,7 @@
 # Bug 4520: the status hid two kinds of refusal
 
+Status: fixed
+
 **Found by** the simulator. **Fixed.** The fixes of bugs 78 and 4100 bred it.
 
 A device refused about a team whose roster its only witness lacked, while `stale` and `partly_stale` were both empty. The same went for a key that an admin above it had called revoked.

@@ -1,5 +1,7 @@
 # Bug 4521: a failed read of a key called revoked stops the yes for the caller's whole subtree
 
+Status: fixed
+
 **Found by** the simulator, seed 4200004899. **Fixed.** The fix of bug 78 bred it.
 
 A coordinator named her revoked keys while the phone's reads timed out. The phone then refused about another key in her region, which it had answered before.

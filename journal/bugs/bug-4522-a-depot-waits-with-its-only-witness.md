@@ -1,5 +1,7 @@
 # Bug 4522: a depot refuses about a team for as long as its only witness awaits a roster
 
+Status: fixed
+
 **Found by** the simulator, `--partial --seed 4200009957`. **The judge was wrong,** since the fix of [bug 4100](bug-4100-a-witness-lacks-a-roster.md), whose stated cost this is.
 
 One depot's full disk declined a roster. After the faults had ended, the other depot still refused about `north/a` as `not_agreed`.

@@ -1,5 +1,7 @@
 # Bug 4523: an answer ended in a meeting with a lying witness
 
+Status: fixed
+
 **Found by** the simulator, `--at-home --seed 4200009859`. **The judge was wrong.** No fix of the product bred it.
 
 In its first meeting after a power cut, a device answered about a root's key. Later in that meeting it refused the same question as `not_agreed`.

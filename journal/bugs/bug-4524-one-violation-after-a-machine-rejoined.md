@@ -1,5 +1,7 @@
 # Bug 4524: the lab saw one violation on a machine that had rejoined
 
+Status: fixed
+
 **Found by** CI at `9ac52794`, on a busy machine. **Fixed.** It was the lab's own mistake.
 
 `a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody` failed once, and `fleet play` printed only a count. Sixty repeats passed. Once it printed each violation, 6 of 42 runs on a busy disk failed, all with "died unprovoked".

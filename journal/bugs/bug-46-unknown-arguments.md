@@ -1,5 +1,7 @@
 # Bug 46: unknown arguments were ignored
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

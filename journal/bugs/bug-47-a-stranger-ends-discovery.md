@@ -1,5 +1,7 @@
 # Bug 47: a stranger ended the finding of peers
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

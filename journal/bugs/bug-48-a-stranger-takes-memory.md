@@ -1,5 +1,7 @@
 # Bug 48: a stranger on the Wi-Fi took memory without bound
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 481: a revoked thief plants thousands of revocations
 
+Status: open (wrong yes). Past 64 revocations below a fallen key, further ones are not offered.
+
 **Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
 
 **Fixed**, by a bound. A revocation beyond that stayed behind, and is now shelved.

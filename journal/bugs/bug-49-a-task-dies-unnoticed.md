@@ -1,5 +1,7 @@
 # Bug 49: a task of the daemon died unnoticed
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 490: agreements from before a refusal came back with a new enrollment
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 491: a refused device with two chains was told of only one
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

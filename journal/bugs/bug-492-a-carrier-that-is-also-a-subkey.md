@@ -1,5 +1,7 @@
 # Bug 492: a cut-off carrier that was also a subkey handed over nothing
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 493: a peer that was refused for a declined revocation was told nothing
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

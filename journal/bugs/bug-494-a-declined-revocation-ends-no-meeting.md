@@ -1,5 +1,7 @@
 # Bug 494: a declined revocation did not end the thief's meeting
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

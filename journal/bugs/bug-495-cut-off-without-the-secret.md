@@ -1,5 +1,7 @@
 # Bug 495: a cut-off device that lacked the members' secret was never told
 
+Status: fixed
+
 **Found by:** a tester of the core, on real daemons.
 
 ## How it showed

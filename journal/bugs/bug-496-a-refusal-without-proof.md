@@ -1,5 +1,7 @@
 # Bug 496: a peer that is refused for a dropped revocation goes on saying yes
 
+Status: open (wrong yes). A peer that has only a revoked key's name cannot prove its refusal, so that device goes on saying yes.
+
 **Found by:** reading the code, during the fix of bug 493.
 
 ## How it shows

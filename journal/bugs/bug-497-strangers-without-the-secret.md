@@ -1,5 +1,7 @@
 # Bug 497: a cut-off device without the secret is not told by a carrier that it does not know
 
+Status: ended: a device without the secret answers nothing
+
 **Found by:** reading the code, during the fix of bug 495.
 
 **Fixed if the carrier knows the device, or lacks the secret too and is known to it. Otherwise open.**

@@ -1,5 +1,7 @@
 # Bug 50: a stolen admin makes honest devices hang up on each other
 
+Status: fixed
+
 **Found by:** an independent tester of meetings.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 500: a rescued subkey acted as its rescuer
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

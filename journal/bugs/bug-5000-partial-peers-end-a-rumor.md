@@ -1,5 +1,7 @@
 # Bug 5000: partial peers of another scope ended a rumor
 
+Status: fixed
+
 **Found by** an independent check of real daemons. **Fixed.**
 
 A hub told two phones that keep only `south` of a removal in `north`. It sent them nothing, took that for "they had it", and told nobody else. A gate in reach went on allowing the member, with the next routine try 261 s away.

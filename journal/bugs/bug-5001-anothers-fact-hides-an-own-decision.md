@@ -1,5 +1,7 @@
 # Bug 5001: another's revocation hid a device's own from its schedule
 
+Status: fixed
+
 **Found by** an independent check of real daemons. **Fixed.**
 
 A phone revoked its subkey while others' revocations were coming in. Three listed peers still trusted that key 20 s later.

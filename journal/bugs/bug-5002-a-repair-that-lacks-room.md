@@ -1,5 +1,7 @@
 # Bug 5002: a repair that lacks room does not say so, and its admin cannot revoke
 
+Status: open (stop). A damaged store whose disk is too full for the repair signs no revocation until space is freed.
+
 **Found by** an independent check of the record. **Partly fixed.**
 
 After one flipped bit on a full disk, `status` and `revoke` said only that the store was damaged, and would answer once it was repaired. The repair needs room, and only the daemon's log said so.

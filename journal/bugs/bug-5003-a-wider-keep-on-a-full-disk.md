@@ -1,5 +1,7 @@
 # Bug 5003: a device with a wider `keep` did not start on a full disk
 
+Status: fixed
+
 **Found by** an independent check of the record. **Fixed.**
 
 A start writes the wider `keep` into the manifest, and a full disk ended it. So the device signed and carried no revocation.

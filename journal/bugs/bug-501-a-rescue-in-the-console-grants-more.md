@@ -1,5 +1,7 @@
 # Bug 501: a rescue in the console granted more than the old key had
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

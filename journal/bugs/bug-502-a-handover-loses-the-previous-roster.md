@@ -1,5 +1,7 @@
 # Bug 502: after a handover, a conflict brought back a long-dropped member
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 503: a handover lost the flag on an undone removal
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 504: the console took a paper and named no earlier key
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

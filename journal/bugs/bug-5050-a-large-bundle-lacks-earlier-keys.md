@@ -1,5 +1,7 @@
 # Bug 5050: a bundle for more than 16 tablets silently lacked earlier keys
 
+Status: open (wrong yes). A bundle silently lacks a device's earlier keys if the facts on them cannot be read. No test shows it.
+
 **Found by** an independent check of the clients and the console. **Fixed.**
 
 `export --urgent` for 17 stolen tablets said `left_out: 0`, and the depot that imported it still trusted the last one's earlier key. An app's `bundle` used the same function.

@@ -1,5 +1,7 @@
 # Bug 5051: the console's code for one tablet dropped its oldest keys
 
+Status: fixed
+
 **Found by** an independent check of the clients and the console. **Fixed.**
 
 A tablet had moved three times. The page revoked all four keys, but its QR code had room for three, and it offered no other. A depot that knew the tablet by its first key still trusted it.

@@ -1,5 +1,7 @@
 # Bug 5052: the console called a handover's consent a revocation
 
+Status: fixed
+
 **Found by** an independent check of the clients and the console. **Fixed.**
 
 The successor scanned a consent, and read "The revocation is in force here". A consent travels as a bundle, and the page took every bundle for revocations.

@@ -1,5 +1,7 @@
 # Bug 5053: a radio never sent a root's revocation of a key that it held to be cut off
 
+Status: open (wrong yes). A radio does not send a cut-off key's revocation if the fallen sponsor or the key itself signed it, although a hearer may know a second sponsor.
+
 **Found by** an independent check of the clients. **Fixed** if the signer is live.
 
 After a handover, a station had heard by radio of the leaver's revocation, but not of the successor. It imported a stolen tablet's code, and stayed silent. A depot in range went on trusting the tablet.

@@ -1,5 +1,7 @@
 # Bug 5054: `enroll --team` refused as stale, but had enrolled the key
 
+Status: open (cost). `enroll` can fail as stale with the key enrolled, if the agreement ends between its two signatures. No test shows it.
+
 **Found by** an independent check of the clients and the console. **Fixed.**
 
 A restarted coordinator had met only a phone that keeps another team. The command and the console said "stale", and the key was trusted all the same.

@@ -1,5 +1,7 @@
 # Bug 5055: "No teammate is left to meet" while the whole team lacked the news
 
+Status: open (stall). A stolen admin's made-up teams slow `status` and the console, and add to the teammates yet to meet. Past eight teams, only listed members count. No test shows it.
+
 **Found by** an independent check of the clients and the console. **Fixed.**
 
 A coordinator enrolled a tablet with `--team north/team-17` and no `--scope`, and revoked it. The console and `status` listed nobody to meet, and the team still let the tablet in.

@@ -1,5 +1,7 @@
 # Bug 51: one huge fact stalls its team on a slow link
 
+Status: fixed
+
 **Found by:** an independent tester of meetings.
 
 ## How it showed

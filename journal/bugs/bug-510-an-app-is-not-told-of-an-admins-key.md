@@ -1,5 +1,7 @@
 # Bug 510: an app was not told of a stolen admin's earlier key
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5100: the key that a request gave up was taken as its guardian
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.** The fix of bug 4305 left it.
 
 A member was promoted with an invitation that named her team as guardians, herself among them. `join` erased that key, so the guardians could never reach their quorum.

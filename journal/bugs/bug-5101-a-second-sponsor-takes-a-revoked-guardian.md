@@ -1,5 +1,7 @@
 # Bug 5101: a second sponsor took a guardian that it knew to be revoked
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.** The fix of bug 4252 left it.
 
 An invitation proposed a guardian, which was then stolen and revoked. A member answered with `join --keep-key`, and was enrolled. The stolen tablet then revoked her for good.

@@ -1,5 +1,7 @@
 # Bug 5102: one fallen guardian stopped a whole batch after its rosters were signed
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.** The fix of bug 4252 bred it.
 
 `enroll-all` listed all four keys, enrolled none, and said that nothing was signed. Its plan did not look at guardians, and the library refused the whole commit.

@@ -1,5 +1,7 @@
 # Bug 5103: a handover was called complete while a roster of the leaver was awaited
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A root's full disk had declined the leaver's last removal. `check` refused as `fact_awaited`, but `handover status` said that revoking her costs nothing. The revocation ended the wait, and the removed member was allowed by the successor's copy.

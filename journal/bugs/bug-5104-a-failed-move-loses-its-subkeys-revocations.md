@@ -1,5 +1,7 @@
 # Bug 5104: after a move failed on a full disk, the next request lacked the subkeys' revocations
 
+Status: open (wrong yes). A disk that fills up during a move fails it with the subkeys revoked, and a request carries only about four such revocations. No test shows it.
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 `join` revoked the device's subkeys and then could not write its new secret. The next `join` succeeded, and the new sponsor still allowed those subkeys.

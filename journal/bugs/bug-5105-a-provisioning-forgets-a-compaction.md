@@ -1,5 +1,7 @@
 # Bug 5105: a provisioned store forgot that it had been compacted
 
+Status: fixed
+
 **Found by** an independent check of the operator's tools. **Fixed.**
 
 A root compacted a fallen admin's removal away, and was provisioned from its own snapshot. A rescue then listed the dropped tablet without `--team`, and `list devices` had no `gap`. So bug 2014 was back.

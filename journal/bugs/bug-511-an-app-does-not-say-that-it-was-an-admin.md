@@ -1,5 +1,7 @@
 # Bug 511: `revoke` ended an admin's earlier key, and her team, if her device was an app
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

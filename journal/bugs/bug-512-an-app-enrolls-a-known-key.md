@@ -1,5 +1,7 @@
 # Bug 512: an app enrolled a cut-off key again, unasked
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

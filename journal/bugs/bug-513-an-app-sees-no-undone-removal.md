@@ -1,5 +1,7 @@
 # Bug 513: an app never saw the flag on an undone removal
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

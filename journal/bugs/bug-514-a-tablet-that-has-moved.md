@@ -1,5 +1,7 @@
 # Bug 514: revoking a tablet that had moved did not name its new key
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 515: a forked worker kept a killed app's folder locked
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 52: two ground ids keep a roster out
 
+Status: fixed
+
 **Found by:** an independent tester of meetings.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 520: a complete meeting leaves a refusal about an enrollment that was pending
 
+Status: fixed
+
 **Found by:** a tester of the core, with real daemons.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 521: after 64 complete meetings, a cut one counts for nothing
 
+Status: fixed
+
 **Found by:** a tester of the core, with real daemons. `d65c0dc` has it too.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 522: rosters that list a cut-off key hardly cross in short meetings
 
+Status: open (stall). Large rosters may never cross in short meetings on a very poor link.
+
 **Found by:** a tester of the core, with real daemons. No thief acts.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5260: the judge took a remnant for a lost fact
 
+Status: fixed
+
 **Found by** the simulator, `--seed 7101809`. **The judge was wrong.** Nothing was lost.
 
 The log's first segment was deleted. After the repair, an acknowledged subkey's enrollment from the second segment was not listed.

@@ -1,5 +1,7 @@
 # Bug 5261: a meeting looked up the doubted keys at every step
 
+Status: fixed
+
 **Found by** the simulator: 7100828 with `--at-home`, and 7000413 with `--resuming`. **Fixed.**
 
 A device that held 45 facts made 13,786 reads for 2,950 bytes received. No answer was wrong.

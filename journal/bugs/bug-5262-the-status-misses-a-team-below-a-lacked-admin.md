@@ -1,5 +1,7 @@
 # Bug 5262: the status can miss a refusal below an admin that a witness lacks
 
+Status: fixed
+
 **Found by** the simulator, `--seed 7201242`. **Fixed.** The fix of [bug 4100](bug-4100-a-witness-lacks-a-roster.md) bred it. No answer is wrong.
 
 The last witness awaits an admin of the whole network, and an earlier one awaits a roster of `north/a`. The device rightly refuses, but its status shows no refusal.

@@ -1,5 +1,7 @@
 # Bug 5291: seed 7 of `test_every_reading.py` failed on a true reply
 
+Status: fixed
+
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **The test was wrong.**
 
 In that history the admin of the kept team falls, and a root's roster still lists her tablets. A partial device refuses about a cut-off key, which may be a subkey in another scope. Its view of the team says so in `member_stale`, and is otherwise the whole device's. The test took that for an untrue reply.

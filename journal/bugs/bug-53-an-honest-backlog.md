@@ -1,5 +1,7 @@
 # Bug 53: an honest backlog never crosses the poor link
 
+Status: fixed
+
 **Found by:** an independent tester of meetings.
 
 ## How it showed

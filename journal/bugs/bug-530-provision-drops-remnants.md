@@ -1,5 +1,7 @@
 # Bug 530: `provision` destroyed the records that waited for lost enrollments
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 531: with `credentials` lost, `join` replaced an enrolled key unasked
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 532: unknown arguments in nested objects were ignored
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

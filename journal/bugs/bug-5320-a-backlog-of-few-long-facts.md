@@ -1,5 +1,7 @@
 # Bug 5320: a removal waited behind a backlog of a few long facts
 
+Status: open (wrong yes). A hub that is still taking a signer's backlog passes her removal on only with that backlog, and its peers say yes meanwhile: 44 s on links of 60 KB/s.
+
 **Found by** the first runs of `checker/dialing.py`. Behind 500 rosters of 200 members, on links of 60 KB/s, two gates allowed a removed member for 44 s.
 
 A meeting named its latest items only once some span differed by more than 384 items. A few hundred long rosters are megabytes, and did not count as a backlog.

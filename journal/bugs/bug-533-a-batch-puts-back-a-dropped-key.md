@@ -1,5 +1,7 @@
 # Bug 533: `enroll-all` put back a key that was dropped after a run that was cut short
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

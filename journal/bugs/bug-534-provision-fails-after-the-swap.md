@@ -1,5 +1,7 @@
 # Bug 534: `provision` failed after it had changed the store
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

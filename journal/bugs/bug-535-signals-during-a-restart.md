@@ -1,5 +1,7 @@
 # Bug 535: a restarting daemon lost SIGTERM, and died of SIGHUP
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

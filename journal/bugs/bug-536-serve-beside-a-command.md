@@ -1,5 +1,7 @@
 # Bug 536: `serve` failed with `in_use` if a command had the folder
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

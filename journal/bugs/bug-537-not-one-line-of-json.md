@@ -1,5 +1,7 @@
 # Bug 537: `--json` printed no line for an RSA key, and two for a revocation without its picture
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5370: a peer without feature bit 7 could have 16 questions open
 
+Status: fixed
+
 **Found by** a review of the change that added that bit. **Fixed.**
 
 The protocol allows such a peer one unanswered question about marks. The bit limited only what this side asked, and not what it took. No verdict was wrong.

@@ -1,5 +1,7 @@
 # Bug 538: no event said that a full disk had room again
 
+Status: fixed
+
 **Found by:** a tester of the clients.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 54: floods hold up honest facts and revocations
 
+Status: open (stall). Honest facts do not cross in a subtree that a stolen admin has filled.
+
 **Found by:** an independent tester of meetings.
 
 **Partly fixed.** No saved flood keeps anything out any more. Honest work in a full subtree still stops.

@@ -1,5 +1,7 @@
 # Bug 5400: the checker blamed a device for a revocation that it had heard by datagram
 
+Status: fixed
+
 **Found by** CI at `35cc2def`. **Fixed.** It was the judge's mistake, and the fix of [bug 4256](bug-4256-a-datagram-for-a-cut-off-key.md) bred it.
 
 `test_the_promises_hold` failed with "took … from a peer, though their keys had no live enrollment". It did so again in 2 of about 30 runs, and once more with all datagrams aimed at the stolen admin.

@@ -1,5 +1,7 @@
 # Bug 5401: the checker blamed a refusal about a team whose roster the witness had lost
 
+Status: fixed
+
 **Found by** repeating `test_the_promises_hold`, which failed once in about 20 runs with "only stale devices refuse". **Fixed.** It was the judge's mistake, and the fix of [bug 4100](bug-4100-a-witness-lacks-a-roster.md) bred it.
 
 A truncated log had cost a witness the only copy of its own roster. Since that fix it says so in meetings, and its peer refuses about that one team. The judges still demanded every answer after a complete meeting.

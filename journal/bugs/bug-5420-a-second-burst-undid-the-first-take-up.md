@@ -1,5 +1,7 @@
 # Bug 5420: a second burst of late facts left the first one's subtree unsettled at the caller
 
+Status: fixed
+
 **Found by** an independent check of the fix of [bug 1770](bug-1770-two-meetings-at-once.md), which bred it. **Fixed.**
 
 Two real daemons met through a proxy, and bursts of 150 revoked keys reached either side at random flights. In 9 of about 590 meetings the caller ended with "some facts could not be reconciled", mostly while the listener had settled everything. Two bursts were enough. No answer was wrong, but that reason does not earn the schedule's free retry.

@@ -1,5 +1,7 @@
 # Bug 5460: `status` said that an admin had dropped a member whom nobody had dropped
 
+Status: fixed
+
 **Found by** an independent check of the second attempt at [bug 1030](bug-1030-removals-that-the-last-release-signed.md#a-second-attempt), which bred it. **Fixed** by undoing that attempt. No release had it.
 
 The attempt took a list with no edit as dropping whom it lacked. On the real programs it flagged wrongly in three histories, where 0.2.0 flags nobody:

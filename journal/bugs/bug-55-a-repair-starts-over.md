@@ -1,5 +1,7 @@
 # Bug 55: a repair starts over at each start
 
+Status: open (stop). A merge, a compaction, two rare steps of a repair or a large fact can start over for ever, if runs or meetings are short.
+
 **Found by:** an independent tester of the store, at full size.
 
 ## How it showed

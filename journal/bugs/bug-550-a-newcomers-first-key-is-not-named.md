@@ -1,5 +1,7 @@
 # Bug 550: a newcomer's first key is neither ended nor named
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 290](bug-290-a-revoked-sponsors-word-is-not-read.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5501: an old store's first commit passed for damage if it was torn
 
+Status: fixed
+
 **Found by** the test `after_a_kill_or_a_power_loss_at_any_step_a_question_sees_all_or_nothing`, which is unchanged. **Fixed.** The fix of [bug 4350](bug-4350-an-old-store-is-still-declared-current.md) bred it.
 
 That fix left the second folder's acknowledgement of the longer log until a commit had ended. So a torn commit seemed to have been acknowledged, and the store needed a repair.

@@ -1,5 +1,7 @@
 # Bug 5503: a former second folder makes a moved store pass for an old one
 
+Status: open (stop). `declare-current` refuses a copied store that returns to a second folder from before a `provision`.
+
 **Found by** an independent check of the store's fixes, on real programs. **Open.** The fix of [bug 4350](bug-4350-an-old-store-is-still-declared-current.md) bred it.
 
 `never_restored` goes from one card to another, and the device is provisioned. Later its folder is copied, and at the same start the setting returns to the first card. That card speaks of the former store, so `declare-current` says that facts were lost, though none were.

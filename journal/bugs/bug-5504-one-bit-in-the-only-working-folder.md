@@ -1,5 +1,7 @@
 # Bug 5504: one flipped bit costs a revocation while the store's disk takes no write
 
+Status: open (loss). While the store's disk takes no write, one flipped bit in the second folder can cost a revocation. The device then refuses to answer.
+
 **Found by** the simulator, in seed 7201630 with `--resuming`, and traced by an independent check of the store's fixes. **Open.** It was not shown on real programs.
 
 The store's disk fails every write, so only the second folder's home takes a revocation. The device puts it in force, and passes it on. A bit flips in that record, and after a restart it is gone.

@@ -1,5 +1,7 @@
 # Bug 551: a wiped store is not recognised at the upgrade if its earlier key is not in the folder
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 284](bug-284-confirmed-by-its-thief-before-the-upgrade.md).
 
 **Fixed** by [doubting every such store](bug-284-confirmed-by-its-thief-before-the-upgrade.md#the-fix-of-the-rest), so no earlier key need be named. `…_is_not_in_its_folder` is no longer marked. What follows is the first fix, which that one has replaced.

@@ -1,5 +1,7 @@
 # Bug 552: a restore before the first start after an upgrade ends the key in use
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 420](bug-420-an-old-key-and-its-request-end-a-later-key.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 5520: a roster below two declined admins is not awaited
 
+Status: open (wrong yes). If a full disk declines a roster together with two or more admins above it, only the highest is awaited. Once her enrollment comes alone, the older roster answers again.
+
 **Found by** an independent check of the fix of [bug 4051](bug-4051-a-declined-import-is-not-awaited.md), on real daemons. **Open.** That fix did not breed it.
 
 A full disk declines an import with a coordinator, her admin, and that admin's removal of a member. The device refuses about the team. Then the coordinator's enrollment comes alone, and the device allows the removed member. So does a gate on its word. Repeating the import ends that.

@@ -1,5 +1,7 @@
 # Bug 553: a key whose enrollment is forgotten passes for that of a void request
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 420](bug-420-an-old-key-and-its-request-end-a-later-key.md).
 
 ## How it showed

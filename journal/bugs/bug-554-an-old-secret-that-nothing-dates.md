@@ -1,5 +1,7 @@
 # Bug 554: an old secret from a backup is kept if its sponsor has said nothing of it
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** an independent check of the fix of [bug 421](bug-421-an-old-request-keeps-an-old-secret.md).
 
 **Open** if `request` is lost too. The case as it showed is fixed.

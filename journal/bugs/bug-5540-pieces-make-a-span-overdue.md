@@ -1,5 +1,7 @@
 # Bug 5540: the pieces of a thief's huge fact made honest facts overdue
 
+Status: fixed
+
 **Found by** the saved flood `huge-facts-overdue`, when a new feature bit changed the meetings' salt. Its 300 honest facts took 2.02 s, against a limit of 2. With eight other salts they took 1.88 to 2.92 s. It was shown in the simulator only. **Fixed.**
 
 **Cause.** The pieces of a long fact took turns with messages of short facts, and so had half of the link. A span is overdue once twice its expected bytes and a window have crossed. So it became overdue just before its last honest facts had left. Those were dropped from the queue, and the search found them again over a second later, beside the thieves' floods.

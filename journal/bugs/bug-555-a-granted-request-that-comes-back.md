@@ -1,5 +1,7 @@
 # Bug 555: the old key lives on if a granted request comes back from a backup
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** an independent check of the fix of [bug 420](bug-420-an-old-key-and-its-request-end-a-later-key.md).
 
 **Open.** The fix below caused [bug 600](bug-600-a-superfluous-key-ends-the-one-in-use.md), which is worse, and was undone. The device sees the same files and facts whether the restored key is good or its revocation has not arrived yet.

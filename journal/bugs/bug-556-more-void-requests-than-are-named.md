@@ -1,5 +1,7 @@
 # Bug 556: a granted key is not named after five further requests
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** rerunning the cases of an independent check after the fix of [bug 550](bug-550-a-newcomers-first-key-is-not-named.md).
 
 **Open.** A fix was tried and undone.

@@ -1,5 +1,7 @@
 # Bug 56: a merge that does not fit blocks all smaller ones
 
+Status: fixed
+
 **Found by:** an independent tester of the store, at full size.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 560: a leaver's removal after the accept is left behind with no warning
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 ## How it showed

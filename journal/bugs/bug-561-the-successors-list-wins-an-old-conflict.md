@@ -1,5 +1,7 @@
 # Bug 561: after a handover, the successor's list wins an old conflict
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 562: a late copy leaves out a removal below a gap
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 ## How it showed

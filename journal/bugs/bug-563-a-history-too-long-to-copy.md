@@ -1,5 +1,7 @@
 # Bug 563: a handover drops the history that does not fit, with no warning
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 **Open**, and narrowed: both cases that showed it are mended.

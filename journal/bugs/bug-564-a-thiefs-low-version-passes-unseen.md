@@ -1,5 +1,7 @@
 # Bug 564: `handover accept --yes` copies a thief's roster of a low version
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 565: a handover leaves behind the word that links a device's keys
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 514](bug-514-a-tablet-that-has-moved.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 567: revoking a tablet's subkey does not name its new key
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 514](bug-514-a-tablet-that-has-moved.md).
 
 ## How it showed

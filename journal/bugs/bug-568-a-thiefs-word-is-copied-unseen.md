@@ -1,5 +1,7 @@
 # Bug 568: a handover copies a thief's word, which clears the flag on the successor's own roster
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 503](bug-503-a-handover-loses-a-flag.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 569: a handover flags a conflict that the successor had settled
 
+Status: open (cost). A handover flags a settled conflict again.
+
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
 **Open.** One fix was in place and was taken out. Three more were weighed, and not built.

@@ -1,5 +1,7 @@
 # Bug 57: a whole region comes back in one commit
 
+Status: fixed
+
 **Found by:** an independent tester of the store, at full size.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 570: the simulator did not allow the wait that follows a peer with no account
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in seeds 49101309 and 57000672: `Room: … lacks no declined fact`.
 
 ## Cause

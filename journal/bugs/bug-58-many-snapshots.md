@@ -1,5 +1,7 @@
 # Bug 58: the 500th snapshot failed
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

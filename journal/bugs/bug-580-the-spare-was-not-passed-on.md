@@ -1,5 +1,7 @@
 # Bug 580: a revocation in the spare never reached a trusted peer
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 490 to 495, on real daemons.
 
 ## How it showed

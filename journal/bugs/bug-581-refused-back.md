@@ -1,5 +1,7 @@
 # Bug 581: a carrier that a refusal had just cut off refused back, and handed over nothing
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 490 to 495, on real daemons.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 582: a cut-off carrier that was also a subkey lost its chain as a member
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 490 to 495, on real daemons.
 
 ## How it showed

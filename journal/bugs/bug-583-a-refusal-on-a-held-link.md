@@ -1,5 +1,7 @@
 # Bug 583: a stranger's empty refusal ended agreements
 
+Status: fixed
+
 **Found by:** an independent check of the fixes of bugs 490 to 495, on real daemons.
 
 ## How it showed

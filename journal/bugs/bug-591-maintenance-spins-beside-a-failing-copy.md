@@ -1,5 +1,7 @@
 # Bug 591: maintenance spun while the second copy could not be written
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [299](bug-299-a-meeting-waits-while-orphans-are-listed.md), which caused it.
 
 ## How it showed

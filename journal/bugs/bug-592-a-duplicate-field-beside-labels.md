@@ -1,5 +1,7 @@
 # Bug 592: a field that was given twice passed beside `labels`
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [532](bug-532-unknown-nested-arguments.md), which caused it.
 
 ## How it showed

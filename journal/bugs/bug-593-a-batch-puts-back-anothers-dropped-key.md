@@ -1,5 +1,7 @@
 # Bug 593: `enroll-all` put back a key that another admin had listed and dropped
 
+Status: fixed, but for removals by 0.1.0
+
 **Found by:** an independent check of the fix of bug [533](bug-533-a-batch-puts-back-a-dropped-key.md).
 
 ## How it showed

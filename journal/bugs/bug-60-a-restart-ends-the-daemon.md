@@ -1,5 +1,7 @@
 # Bug 60: a command during a restart ended the daemon, and so did SIGHUP
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

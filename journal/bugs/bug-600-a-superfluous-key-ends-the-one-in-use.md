@@ -1,5 +1,7 @@
 # Bug 600: a superfluous key that comes back ends the key in use
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 555](bug-555-a-granted-request-that-comes-back.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 601: a restore before the first start ends the key in use if the store has caught up
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 552](bug-552-a-restore-before-the-first-start.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 602: a restored admin's request does not mark her old key, and her team falls with the new one
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 511](bug-511-an-app-does-not-say-that-it-was-an-admin.md).
 
 ## How it showed

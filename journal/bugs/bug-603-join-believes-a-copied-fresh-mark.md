@@ -1,5 +1,7 @@
 # Bug 603: `join` believes a `fresh` mark that came from a backup
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 531](bug-531-join-without-credentials.md).
 
 ## How it showed

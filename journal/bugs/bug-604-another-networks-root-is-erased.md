@@ -1,5 +1,7 @@
 # Bug 604: the secret of another network's root is erased unasked
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 531](bug-531-join-without-credentials.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 61: a stranger hung the example transports
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

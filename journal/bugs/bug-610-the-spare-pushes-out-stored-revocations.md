@@ -1,5 +1,7 @@
 # Bug 610: a thief's junk in the spare pushes stored revocations out of a handover
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 580](bug-580-the-spare-was-not-passed-on.md), which caused it.
 
 ## How it showed

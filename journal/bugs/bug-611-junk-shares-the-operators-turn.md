@@ -1,5 +1,7 @@
 # Bug 611: a damaged carrier passes on a stranger's junk in place of its operator's revocations
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 580](bug-580-the-spare-was-not-passed-on.md).
 
 ## How it showed

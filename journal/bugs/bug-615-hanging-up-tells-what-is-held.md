@@ -1,5 +1,7 @@
 # Bug 615: by hanging up, a device told an outsider that it holds an enrollment
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 497](bug-497-strangers-without-the-secret.md), which let outsiders get that far.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 62, in part: a killed `found` or `join` left a broken folder
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 62, the rest: an interrupted `import`, `provision` or `export`
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 620: a tight disk drops the revocation of a second lost teammate
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [481](bug-481-a-revoked-thief-plants-revocations.md), which caused it.
 
 **Fixed.**

@@ -1,5 +1,7 @@
 # Bug 621: a thief's later puppets take the places of its team
 
+Status: fixed on the device that the carrier meets; the rest is under bug 481
+
 **Found by:** an independent check of the fix of bug [481](bug-481-a-revoked-thief-plants-revocations.md), which caused it.
 
 **Fixed on the device that the carrier meets.** Its neighbours do not hear of a shelved revocation, which is open under bug 481.

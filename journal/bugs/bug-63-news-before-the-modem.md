@@ -1,5 +1,7 @@
 # Bug 63: revocations from before a modem was plugged in waited for hundreds of turns
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 630: a stolen device's false words hide a moved tablet's new key
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 567](bug-567-the-new-key-of-a-tablets-subkey.md).
 
 ## How it showed

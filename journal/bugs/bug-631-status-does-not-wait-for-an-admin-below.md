@@ -1,5 +1,7 @@
 # Bug 631: `handover status` does not wait for the earlier rosters of an admin below the leaver
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 560](bug-560-a-removal-after-the-accept.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 632: `handover accept --yes` copies a thief's conflict, which puts a wider roster in force
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 564](bug-564-a-thiefs-low-version-passes-unseen.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 633: a handover flags a member who was put back knowingly
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 568](bug-568-a-thiefs-word-is-copied-unseen.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 634: `handover status` waits for a version that no successor copies
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 560](bug-560-a-removal-after-the-accept.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 64: after a quick restart of BlueZ, the service was not registered again
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

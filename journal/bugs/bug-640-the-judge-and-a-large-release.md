@@ -1,5 +1,7 @@
 # Bug 640: the judge said that a pending fact did not take effect, when a full disk held up a large release
 
+Status: fixed, in the judge
+
 **Found by:** the independent check of the frozen promises, at `b40aca68`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 641: the judge said that cut-off facts came from a peer, when they had been pending
 
+Status: fixed, in the judge
+
 **Found by:** the independent check of the frozen promises, at `2eec464e`.
 
 ## How it showed

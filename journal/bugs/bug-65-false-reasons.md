@@ -1,5 +1,7 @@
 # Bug 65: false reasons
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 650: an old removal makes a late copy bring back a member whom the leaver removed
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 562](bug-562-a-removal-below-a-gap.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 651: a key that `join` erased comes back from a backup, and ends the one in use
 
+Status: fixed, by undoing the fix of bug 556
+
 **Found by:** an independent check of the fix of [bug 556](bug-556-more-void-requests-than-are-named.md).
 
 **Fixed** by undoing that fix, so bug 556 is open again.

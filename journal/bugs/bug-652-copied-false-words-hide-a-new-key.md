@@ -1,5 +1,7 @@
 # Bug 652: false words that a successor has copied hide the keys that he enrolls
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 630](bug-630-a-device-hides-a-new-key.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 66: a clock set back, a file's name, and a held handshake
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

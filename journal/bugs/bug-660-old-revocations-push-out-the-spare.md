@@ -1,5 +1,7 @@
 # Bug 660: old revocations push a new one in the spare out of a handover
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 610](bug-610-the-spare-pushes-out-stored-revocations.md), which caused it.
 
 ## How it showed

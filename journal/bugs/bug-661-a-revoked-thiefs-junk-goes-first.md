@@ -1,5 +1,7 @@
 # Bug 661: a revoked thief's junk in the spare holds up stored revocations on a poor link
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 620](bug-620-a-tight-disk-keeps-one-lot.md), which made it much easier.
 
 ## How it showed

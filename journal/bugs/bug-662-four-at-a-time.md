@@ -1,5 +1,7 @@
 # Bug 662: a tight carrier passes on only four revocations of cut-off keys in a meeting
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 661](bug-661-a-revoked-thiefs-junk-goes-first.md), which brought it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 67: a test raced the event stream
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 670: a wiped device doubts a subtree that is full on itself
 
+Status: fixed
+
 **Found by:** the simulator, in seed 61002456, one of 5,000 fresh ones at `2eec464e`.
 
 ## How it showed

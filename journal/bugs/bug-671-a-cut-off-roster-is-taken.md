@@ -1,5 +1,7 @@
 # Bug 671: the judge took a roster from the device's own log for a peer's
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in seed 61000630, one of 5,000 fresh ones at `2eec464e`. Seed 71000644 showed it with a subkey.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 68: five checks were wrong or in doubt
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 680: the judge wanted facts that a revocation in the spare had cut off
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in the fresh seed 71008312 at `5d26e6ab`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 681: the judge held a warning against an older store
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in the fresh seed 71012723 at `5d26e6ab`.
 
 ## How it showed

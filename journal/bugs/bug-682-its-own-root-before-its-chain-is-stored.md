@@ -1,5 +1,7 @@
 # Bug 682: the judge did not know a device's own root until its chain was stored
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in the fresh seed 71015017 at `5d26e6ab`.
 
 ## How it showed

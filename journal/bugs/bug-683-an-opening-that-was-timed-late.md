@@ -1,5 +1,7 @@
 # Bug 683: the judge began to time an opening too late
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in the fresh seed 71016877 at `5d26e6ab`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 684: the judge did not know that a failed provisioning fills the spare
 
+Status: fixed, in the judge
+
 **Found by:** the simulator, in the fresh seed 71022457 at `5d26e6ab`.
 
 ## How it showed

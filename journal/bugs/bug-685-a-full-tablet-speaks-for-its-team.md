@@ -1,5 +1,7 @@
 # Bug 685: one full tablet ends a wiped device's doubt about its whole team
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 670](bug-670-a-yes-on-the-word-of-one-branch.md). The fault is older.
 
 ## How it showed

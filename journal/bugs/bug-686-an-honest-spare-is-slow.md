@@ -1,5 +1,7 @@
 # Bug 686: an honest spare crosses too slowly for a short meeting
 
+Status: fixed by the home
+
 **Found by:** an independent check of the fix of [bug 700](bug-700-a-live-thiefs-junk-goes-first.md), which caused it.
 
 ## How it showed

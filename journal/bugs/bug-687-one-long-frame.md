@@ -1,5 +1,7 @@
 # Bug 687: a handover to an unreadable dialer is one long frame
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 660](bug-660-old-revocations-push-out-the-spare.md). The fault is older.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 69: the judges look only at what a device holds now (partly)
 
+Status: open (loss). A revocation is forgotten if the store and its second copy are both lost.
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

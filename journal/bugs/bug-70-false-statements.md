@@ -1,5 +1,7 @@
 # Bug 70: false statements in the documents
 
+Status: fixed, as far as bug 1 is
+
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 700: a live thief's junk in the spare holds up stored revocations on a poor link
 
+Status: fixed
+
 **Found by:** reading the first fix of [bug 661](bug-661-a-revoked-thiefs-junk-goes-first.md).
 
 ## How it showed

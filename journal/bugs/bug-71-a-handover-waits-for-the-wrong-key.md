@@ -1,5 +1,7 @@
 # Bug 71: a handover's status waited for something that would never come
 
+Status: fixed
+
 **Found by:** the random stories of honest use.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 715: a leaver's word on a move is left behind if it comes after the accept
 
+Status: fixed
+
 **Found by:** reading the limits of [bug 565](bug-565-a-handover-loses-the-word-on-a-move.md).
 
 ## How it showed

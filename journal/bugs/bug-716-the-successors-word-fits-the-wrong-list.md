@@ -1,5 +1,7 @@
 # Bug 716: a handover flags a member whom the successor put back himself
 
+Status: fixed
+
 **Found by:** random edits, compared with and without a handover.
 
 **Open.** No fix was built.

@@ -1,5 +1,7 @@
 # Bug 717: a late copy keeps its signer's removal, and loses one that fell with the leaver
 
+Status: fixed
+
 **Found by:** reading what [bug 562](bug-562-a-removal-below-a-gap.md) cost.
 
 It is what the fix of [bug 650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) left.

@@ -1,5 +1,7 @@
 # Bug 718: `handover accept --yes` copies a thief's low version, which a later conflict puts in force
 
+Status: fixed
+
 **Found by:** reading the fix of [bug 632](bug-632-a-thiefs-conflict-is-copied-unseen.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 719: a late copy loses a fallen removal if its signer's own came after the addition
 
+Status: fixed, but for removals by 0.1.0
+
 **Found by:** trying the limits of the fix of [bug 717](bug-717-two-removals-around-a-gap.md).
 
 **Open.**

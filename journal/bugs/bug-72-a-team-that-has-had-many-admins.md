@@ -1,5 +1,7 @@
 # Bug 72: a team that has had many admins was silenced from outside
 
+Status: open (stall). A team with a very long history can be refused.
+
 **Found by:** the history checker, in an independent check.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 720: a rescue puts a removed member back, unless he is the first to be rescued
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

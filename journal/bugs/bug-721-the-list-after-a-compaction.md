@@ -1,5 +1,7 @@
 # Bug 721: after `compact`, `list revocations` leaves out stolen devices
 
+Status: open (cost). After a wipe, `list revocations` lists subkeys too.
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 722: with an unreadable request, `revoke` names no earlier key
 
+Status: fixed
+
 **Found by:** reading what [bug 200](bug-200-one-unreadable-request.md) cost.
 
 ## How it showed

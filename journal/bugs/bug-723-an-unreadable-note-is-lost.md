@@ -1,5 +1,7 @@
 # Bug 723: `provision` loses `dropped-keys` if it cannot read that file
 
+Status: fixed
+
 **Found by:** reading the fix of [bug 295](bug-295-a-provision-forgets-the-dropped-keys.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 724: `handover status` looks only at the latest roster of an admin below the leaver
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 631](bug-631-status-does-not-wait-for-an-admin-below.md).
 
 ## How it showed

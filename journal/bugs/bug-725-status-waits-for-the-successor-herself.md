@@ -1,5 +1,7 @@
 # Bug 725: `handover status` waits for the successor herself, and names no cure that works
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 631](bug-631-status-does-not-wait-for-an-admin-below.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 726: `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** reading what [bug 723](bug-723-an-unreadable-note-is-lost.md) left.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 727: a sponsor that cannot read a kept request does not end the earlier key
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** reading what [bug 722](bug-722-an-unreadable-request-hides-the-earlier-key.md) cost.
 
 **Open.**

@@ -1,5 +1,7 @@
 # Bug 73: the simulator missed a stall while a link opened
 
+Status: fixed
+
 **Found by:** the simulator, in a fresh seed.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 731: a failed read of the shelf gave a yes for a revoked key
 
+Status: fixed, but for a record that no read has got since the start, which is under bug 481
+
 **Found by:** an independent check of the fix of bug [621](bug-621-puppets-among-the-first-enrolled.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 732: a key whose revocation was on the shelf got a meeting from a tight disk
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [621](bug-621-puppets-among-the-first-enrolled.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 733: a tablet whose revocation was on the shelf was rescued without a warning
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [621](bug-621-puppets-among-the-first-enrolled.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 734: a recorded knock told apart two dialers without the secret
 
+Status: fixed
+
 **Found by:** an independent check of the fix of bug [497](bug-497-strangers-without-the-secret.md), which caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 735: a recorded knock tells apart two listeners without the secret
 
+Status: open (wrong answer). A replayed answer identifies a device. No test shows it.
+
 **Found by:** an independent check, beside bug [734](bug-734-a-recorded-knock-tells-dialers-apart.md). It is older than the fix of bug 497.
 
 **Open.**

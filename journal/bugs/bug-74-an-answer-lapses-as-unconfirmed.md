@@ -1,5 +1,7 @@
 # Bug 74: an answer lapses as unconfirmed
 
+Status: fixed
+
 **Found by:** the simulator, in a fresh seed.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 75: the history checker said that events were skipped
 
+Status: fixed
+
 **Found by:** the history checker, in an independent check.
 
 ## How it showed

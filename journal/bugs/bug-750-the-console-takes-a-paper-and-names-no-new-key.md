@@ -1,5 +1,7 @@
 # Bug 750: the console takes a paper or a code, and does not name the device's new key
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 751: the console signs a name that the admin has erased
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

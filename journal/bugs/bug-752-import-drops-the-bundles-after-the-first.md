@@ -1,5 +1,7 @@
 # Bug 752: `import` drops every bundle after the first in a file or pipe
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 753: a sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key
 
+Status: ended by [one secret](../decisions/one-secret.md)
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 754: an app rescues a key that was revoked while the admin compared keys
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 755: one lost request, and the console says nothing of a stolen tablet's earlier key
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

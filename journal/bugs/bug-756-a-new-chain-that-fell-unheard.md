@@ -1,5 +1,7 @@
 # Bug 756: a device whose new chain falls before it has heard goes on saying "not enrolled"
 
+Status: open (cost). A cut-off device can say that it is not enrolled.
+
 **Found by:** the check of the frozen promises, in one of 200 stories (`stories.py`, seed 5260084).
 
 ## How it showed

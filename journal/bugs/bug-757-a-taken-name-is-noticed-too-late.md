@@ -1,5 +1,7 @@
 # Bug 757: an output file that exists is noticed only after the act
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 758: a test of `enroll-all` fails now and then
 
+Status: fixed
+
 **Found by:** a run of the process tests on a busy machine.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 76: the history checker's judges did not count a notice that waits
 
+Status: fixed
+
 **Found by:** CI, in a run of the history checker.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 760: an upgrade followed a handover of long ago, and let a thief back in
 
+Status: fixed
+
 **Found by:** an independent check of the operator's tools, with real daemons of `d65c0dc`.
 
 ## How it showed

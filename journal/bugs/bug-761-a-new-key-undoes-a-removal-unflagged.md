@@ -1,5 +1,7 @@
 # Bug 761: a rescue or a move undid another admin's removal, and nothing was flagged
 
+Status: fixed
+
 **Found by:** an independent check of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 762: a second rescue puts a removed device back in its team
 
+Status: fixed
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 763: after an `import`, the urgent QR code has the oldest revocations
 
+Status: open (wrong answer). An urgent code can leave out the latest of a script's revocations if 256 by others reached the signer between two of them.
+
 **Found by:** a tester of the operator's tools.
 
 ## How it showed

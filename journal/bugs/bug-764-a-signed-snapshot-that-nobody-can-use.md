@@ -1,5 +1,7 @@
 # Bug 764: one flipped bit made a snapshot useless, and it was signed all the same
 
+Status: fixed
+
 **Found by:** an independent check of the operator's tools.
 
 ## How it showed

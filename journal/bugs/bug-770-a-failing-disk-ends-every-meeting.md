@@ -1,5 +1,7 @@
 # Bug 770: a failing disk ended every meeting before the revocations had crossed
 
+Status: fixed by the home
+
 **Found by:** a tester of the core.
 
 ## How it showed

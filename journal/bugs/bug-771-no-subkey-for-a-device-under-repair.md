@@ -1,5 +1,7 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
+Status: open (wrong yes). A device under repair is handed only the latest 480 revocations.
+
 **Found by:** a tester of the core.
 
 ## How it showed

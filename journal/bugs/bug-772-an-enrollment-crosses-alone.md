@@ -1,5 +1,7 @@
 # Bug 772: an enrollment crossed without the revocation in the spare
 
+Status: open (wrong yes). An enrollment crosses alone if the carrier has only its revoked key's name.
+
 **Found by** a tester of the core. **Partly fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 773: a meeting is complete although the carrier has not stored a revocation that it sent
 
+Status: fixed by the home
+
 **Found by:** the simulator (seed 78674 at the time), in a check of the fix of [bug 772](bug-772-an-enrollment-crosses-alone.md).
 
 ## How it shows

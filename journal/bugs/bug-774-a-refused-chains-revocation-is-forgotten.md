@@ -1,5 +1,7 @@
 # Bug 774: a device refuses a carrier for its admin's revocation, and then forgets that
 
+Status: fixed
+
 **Found by:** a tester of the core.
 
 ## How it showed

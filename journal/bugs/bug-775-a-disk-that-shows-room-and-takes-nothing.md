@@ -1,5 +1,7 @@
 # Bug 775: a disk that refused writes but showed room went on allowing a removed member
 
+Status: fixed
+
 **Found by:** a tester of the core.
 
 ## How it showed

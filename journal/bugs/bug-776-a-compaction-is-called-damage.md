@@ -1,5 +1,7 @@
 # Bug 776: a meeting that a compaction cut was reported as damage
 
+Status: fixed
+
 **Found by:** a tester of the core.
 
 ## How it showed

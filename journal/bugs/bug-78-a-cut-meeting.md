@@ -1,5 +1,7 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
+Status: open (wrong yes). After a meeting with a carrier is cut, an earlier agreement can still give a yes.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 **Partly fixed,** for [keys below the carrier](#keys-below-the-carrier). The rest is forced.

@@ -1,5 +1,7 @@
 # Bug 785: a revocation that a full subtree has set aside is never passed on
 
+Status: fixed
+
 **Found by** a tester of the core. **Fixed,** in the end [by probes](#a-tight-disk-is-asked).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 786: a revocation in the spare travels only in meetings
 
+Status: fixed
+
 **Found by:** a tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 787: a tablet whose revocation waits in the spare is rescued without a warning
 
+Status: fixed
+
 **Found by:** an independent check of the fix of [bug 733](bug-733-a-shelved-key-is-rescued.md).
 
 ## How it showed

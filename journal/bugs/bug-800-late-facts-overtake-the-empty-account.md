@@ -1,5 +1,7 @@
 # Bug 800: late facts overtake the empty account, and a full peer then waits for a period
 
+Status: fixed
+
 **Found by:** the simulator (seeds 73006229 and 73009145 at the time).
 
 ## How it showed

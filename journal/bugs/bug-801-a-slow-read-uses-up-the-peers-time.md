@@ -1,5 +1,7 @@
 # Bug 801: a slow read uses up the peer's time before the meeting has begun
 
+Status: fixed
+
 **Found by:** the simulator (seed 73011600 at the time). The fix of [bug 770](bug-770-a-failing-disk-ends-every-meeting.md) caused it.
 
 ## How it showed

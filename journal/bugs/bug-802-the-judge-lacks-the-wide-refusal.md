@@ -1,5 +1,7 @@
 # Bug 802: the simulator did not know the wide refusal of a team with many conflicts
 
+Status: fixed in the judge
+
 **Found by:** the simulator (seed 73011718 at the time).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 803: the simulator missed the end of a long handover
 
+Status: fixed in the judge
+
 **Found by:** the simulator (seed 73009756 at the time).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 804: the simulator missed one way in which a liar passes for an earlier release
 
+Status: fixed in the judge
+
 **Found by:** the simulator (seed 75002989 at the time).
 
 ## How it showed

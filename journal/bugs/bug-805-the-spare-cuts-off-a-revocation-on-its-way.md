@@ -1,5 +1,7 @@
 # Bug 805: a revocation from the spare cuts off another on its way, and the meeting is called complete
 
+Status: fixed by the home
+
 **Found by:** the simulator (seed 75000033 at the time).
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 806: an invalid enrollment is cached, and what its key signs is stored as valid
 
+Status: fixed
+
 **Found by:** the simulator (seed 75017022 at the time).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 807: two kinds of seed that stay open
 
+Status: traced: one fixed by the home, one a fault of the judge
+
 **Found by:** the simulator, too late for a fix to be tried. Neither shows a wrong yes.
 
 ## A device catches up while a revocation stays in its spare

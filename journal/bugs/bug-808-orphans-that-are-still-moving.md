@@ -1,5 +1,7 @@
 # Bug 808: orphans are still moving after the last sweep
 
+Status: traced: the simulator's fault
+
 **Found by:** the simulator (seed 76011212 at `ceefe362`).
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 809: two more seeds fail beside a disk that declines facts
 
+Status: traced: one fixed by the home, one a fault of the judge
+
 **Found by:** the simulator (seeds 76030178 and 76019399 at `ceefe362`).
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
+Status: open (loss). What was signed around a handover falls with the leaver after a wipe, or if a device with a second sponsor compacts before its new chain has come.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

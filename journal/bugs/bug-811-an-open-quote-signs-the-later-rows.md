@@ -1,5 +1,7 @@
 # Bug 811: an unclosed quote signed a sheet's later rows into a label
 
+Status: fixed
+
 **Found by:** a search through what users of other systems have reported.
 
 The `csv` crate reads an open quote to the end of the file. The later rows became part of one label, which cannot be changed, their devices were not enrolled, and the exit code was 0.

@@ -1,5 +1,7 @@
 # Bug 82: a leaver's thief kept devices from following a handover
 
+Status: open (stall). A leaver with over 4,096 revoked keys cannot hand over.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 83: a handed-over key is denied until its copy comes
 
+Status: open (wrong answer). Handed-over keys are denied if the leaver's revocation comes before the copies.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

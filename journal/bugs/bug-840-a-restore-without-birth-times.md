@@ -1,5 +1,7 @@
 # Bug 840: without times of birth, a restored folder trusted a revoked thief
 
+Status: fixed
+
 **Found by:** an independent check of what the code assumes of Android.
 
 ## How it showed

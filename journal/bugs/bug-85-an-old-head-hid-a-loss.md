@@ -1,5 +1,7 @@
 # Bug 85: an old head hid damage to the log
 
+Status: open (loss). If the head's copies in both folders are old or lost, a log that is cut or spoilt at its end passes for a power cut.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

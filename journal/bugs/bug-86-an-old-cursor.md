@@ -1,5 +1,7 @@
 # Bug 86: a cursor from before a wipe, a restore or a repair was taken for good
 
+Status: open (wrong answer). One wrong cursor in 16 million is taken for a right one. No test shows it.
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

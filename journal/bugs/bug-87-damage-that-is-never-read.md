@@ -1,5 +1,7 @@
 # Bug 87: damage that was never read stayed unseen
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

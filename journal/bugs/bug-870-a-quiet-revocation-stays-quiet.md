@@ -1,5 +1,7 @@
 # Bug 870: a quiet revocation is not offered after the operator has handed it in
 
+Status: fixed
+
 **Found by:** the simulator (seed 871000297 with `--at-home`, at the time).
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 871: a kill in maintenance makes a device with one disk catch up again
 
+Status: fixed
+
 **Found by:** the judge of the contract, as a refusal whose reason is not true (about one seed in 1,000, such as 1003 at the time).
 
 ## How it shows

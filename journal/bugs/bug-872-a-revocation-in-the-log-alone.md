@@ -1,5 +1,7 @@
 # Bug 872: a revocation is in force with its only copy in the log, and an old store takes it back
 
+Status: fixed
+
 **Found by:** the simulator (seed 872001845 at the time), as `RevocationKept`.
 
 ## How it shows

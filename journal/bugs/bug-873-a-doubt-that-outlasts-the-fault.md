@@ -1,5 +1,7 @@
 # Bug 873: a revocation that an operator handed to a failing disk is never stored
 
+Status: limit A: the judge was wrong
+
 **Found by:** the simulator (seed 873001165 with `--wide-damage`, at the time), as `RevocationDeclined`.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 874: a device stays no witness for a team whose doubted keys are all revoked
 
+Status: fixed
+
 **Found by:** the simulator (seed 874001393 with `--at-home`, at the time), as `Progress`.
 
 ## How it shows

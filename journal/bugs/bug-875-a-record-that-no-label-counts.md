@@ -1,5 +1,7 @@
 # Bug 875: a device with one disk loses an acknowledged revocation and does not notice
 
+Status: fixed
+
 **Found by:** the simulator (seeds 882003811 and 882003893 with `--at-home`, at the time), as `LossNoticed`.
 
 ## How it shows

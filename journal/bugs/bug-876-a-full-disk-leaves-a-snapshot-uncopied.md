@@ -1,5 +1,7 @@
 # Bug 876: a full disk keeps a snapshot's revocations out of the second copy
 
+Status: fixed
+
 **Found by:** the simulator (seed 882005477 with `--at-home`, at the time), as `NoRevocationForgotten`.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 877: every caller has all unstored revocations checked again
 
+Status: fixed
+
 **Found by:** the simulator (seed 883005039 with `--at-home`, at the time), as `Work`.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Bug 878: a failed provisioning leaves a revocation out of the second copy
 
+Status: fixed
+
 **Found by:** the simulator, as `NoRevocationForgotten`: `meetsync-sim --seed 886001106` at commit `5fc9fb65`. **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## How it shows

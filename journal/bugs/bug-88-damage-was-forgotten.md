@@ -1,5 +1,7 @@
 # Bug 88: a restart forgot damage that had been found
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

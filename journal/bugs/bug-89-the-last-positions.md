@@ -1,5 +1,7 @@
 # Bug 89: the log could run past its last position
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

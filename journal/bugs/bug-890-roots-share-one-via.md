@@ -1,5 +1,7 @@
 # Bug 890: a revoked root hides another root's undone edit
 
+Status: fixed
+
 **Found by:** `stories.py`, in four stories, with seeds 8934007, 8935006, 8936009 and 8936013. It was never released.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 90: one unreadable sector stopped a device until a person acted
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 91: one failed read could leave a valid fact pending for good
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 930: a log that nobody reads stops revocations
 
+Status: fixed
+
 **Found by:** an independent check.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 931: a restart dies of a broken pipe
 
+Status: fixed
+
 **Found by:** an independent check.
 
 ## How it showed

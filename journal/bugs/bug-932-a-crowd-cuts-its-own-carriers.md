@@ -1,5 +1,7 @@
 # Bug 932: a crowd of carriers cuts its own calls
 
+Status: fixed
+
 **Found by:** an independent check.
 
 ## How it showed

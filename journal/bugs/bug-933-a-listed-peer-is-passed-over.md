@@ -1,5 +1,7 @@
 # Bug 933: a listed peer is passed over in silence
 
+Status: fixed
+
 **Found by:** an independent check.
 
 ## How it showed

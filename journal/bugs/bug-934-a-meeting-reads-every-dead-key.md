@@ -1,5 +1,7 @@
 # Bug 934: a meeting reads and holds every dead key
 
+Status: fixed
+
 **Found by:** an independent check, once, in `fleet generate --devices 160 --days-behind 1`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 95: after a crowd of declined revocations, refusals lasted until a restart
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

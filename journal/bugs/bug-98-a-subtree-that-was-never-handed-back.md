@@ -1,5 +1,7 @@
 # Bug 98: a wiped device vouched for a subtree that it never got back
 
+Status: fixed
+
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
 ## How it showed

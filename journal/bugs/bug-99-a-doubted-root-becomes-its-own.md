@@ -1,5 +1,7 @@
 # Bug 99: a device stopped doubting a root once it was left with a chain under that root
 
+Status: fixed
+
 **Found by:** the simulator, in a fresh seed.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 990: a device whose disk takes no write does not start
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/home-check.md).
 
 ## How it showed

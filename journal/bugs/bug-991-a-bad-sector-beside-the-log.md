@@ -1,5 +1,7 @@
 # Bug 991: a bad sector of the second copy or the manifest stops a device for good
 
+Status: open (stop). One bad sector of the second copy can stop the answers of a store that has lost its past.
+
 **Found by:** [an independent check](../checks/home-check.md), which put a bad sector under each file in turn.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 992: the alarm is raised for a record that the log has
 
+Status: fixed
+
 **Found by:** [an independent check](../checks/home-check.md), in 3 of 550 runs with a full disk and two harmed files. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 993: the upgrade turns one thief's mark into the alarm
 
+Status: open (stop). So does the upgrade of a device on which 0.1.0 had marked a subtree.
+
 **Found by:** [an independent check](../checks/home-check.md).
 
 ## How it showed
