@@ -17,41 +17,53 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | | **Other limits** |
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
 
-## Every bug
+## Bugs that have no file
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [1070](../decisions/salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
+| [1311](../decisions/bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
+| [1507](../checks/partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |
+
+## Every other bug
+
+The third line of each file is its status. `scripts/list-known-issues` writes this table and the lists of known issues from those lines.
+
+<!-- scripts/list-known-issues writes from here -->
 
 | bug | what happened | state |
 | --- | --- | --- |
 | [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
-| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed by the home, up to its room for names |
-| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed by the home up to a bound, which is limit D |
+| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | limit D |
+| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | open (wrong yes) |
 | [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
-| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | partly fixed |
+| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | open (loss) |
 | [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
 | [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
 | [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
 | [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
 | [11](bug-11-forked-processes.md) | A forked process went on using the device | fixed |
 | [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
-| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
+| [13](bug-13-revocations-left-behind.md) | A revocation stayed behind if its key had no live enrollment | open (wrong yes) |
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
-| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | fixed up to a bound; some bound is forced. The rest, after a raise, was not tried |
-| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed; the rest is forced, since each case has an honest twin |
+| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | limit E |
+| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | limit B |
 | [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
 | [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
-| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
+| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | limit G |
 | [21](bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
 | [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
 | [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
 | [24](bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
-| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
+| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | limit F |
 | [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
 | [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | ended by [one secret](../decisions/one-secret.md) |
 | [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed, but for removals by 0.1.0 |
+| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | open (old data) |
 | [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
 | [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
 | [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
@@ -74,12 +86,12 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
 | [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
 | [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
-| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; a stolen admin's own subtree is a limit, and two targets of speed are missed |
-| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | partly fixed |
+| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | open (stall) |
+| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | open (stop) |
 | [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
 | [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
 | [58](bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
-| [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
+| [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | open (stop) |
 | [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
 | [61](bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
 | [62](bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
@@ -90,20 +102,20 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
 | [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
 | [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
-| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed; the rest is forced |
+| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | limit C |
 | [70](bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
 | [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
-| [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
-| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
+| [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | open (stall) |
+| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator missed a stall while a link opened | fixed |
 | [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
-| [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
+| [75](bug-75-events-that-seem-skipped.md) | The history checker said that events were skipped | fixed |
 | [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
-| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | partly fixed |
-| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | partly fixed |
-| [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
-| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
-| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed |
-| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
+| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | open (wrong yes) |
+| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | open (loss) |
+| [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | open (stall) |
+| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | limit A |
+| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | open (loss) |
+| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | open (wrong answer) |
 | [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
 | [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
@@ -111,7 +123,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [91](bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
 | [95](bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
 | [98](bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
-| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | fixed |
+| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stopped doubting a root once it was left with a chain under that root | fixed |
 | [100](bug-100-caught-up-before-the-orphans.md) | A device caught up before the orphans had crossed | fixed |
 | [101](bug-101-a-declined-orphan.md) | An orphan that a full disk declined was forgotten | fixed |
 | [102](bug-102-a-notice-that-cuts-off-itself.md) | A notice that cut off only itself was not forgiven within its commit | fixed |
@@ -141,8 +153,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [137](bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
 | [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
 | [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
-| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; the rest is measured, and would take another wire |
-| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
+| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | open (stall) |
+| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | open (wrong yes) |
 | [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
 | [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
 | [150](bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
@@ -221,18 +233,18 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [281](bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
 | [282](bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
 | [283](bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed |
+| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | open (old data) |
 | [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
 | [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
 | [293](bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
-| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | fixed |
+| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | open (stall) |
 | [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
 | [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
 | [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; the listing ends with the link, but right after the flood the meeting is cut |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | open (stall) |
 | [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
@@ -244,7 +256,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | fixed, within its fallen subtree's room |
 | [320](bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
 | [321](bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
-| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | open |
+| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | open (old data) |
 | [331](bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
 | [350](bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
 | [351](bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
@@ -260,7 +272,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | open (wrong yes) |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -275,18 +287,18 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
 | [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
-| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
+| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | open (stall) |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | ended: [such a peer gets no exchange](../decisions/older-peers.md) |
-| [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` is measured, and changed no answer |
-| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed; a quiet revocation is not offered to neighbours, which is limit D |
+| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | Revocations stay with a full carrier of an earlier release | ended: [such a peer gets no exchange](../decisions/older-peers.md) |
+| [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | open (stall) |
+| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief plants thousands of revocations | open (wrong yes) |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
 | [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | open |
+| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | open (wrong yes) |
 | [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
@@ -301,7 +313,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [515](bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
 | [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed, unless over an eighth of a huge roster lie in full subtrees |
+| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | open (stall) |
 | [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
@@ -327,13 +339,13 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
 | [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
 | [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | open |
-| [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
+| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | open (cost) |
+| [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account | fixed, in the judge |
 | [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
 | [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
 | [583](bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | partly fixed |
+| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | open (stall) |
 | [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
 | [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed, but for removals by 0.1.0 |
@@ -361,7 +373,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | fixed |
 | [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [662](bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | fixed |
-| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
+| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself | fixed |
 | [671](bug-671-a-cut-off-roster-is-taken.md) | The judge took a roster from the device's own log for a peer's | fixed, in the judge |
 | [680](bug-680-catching-up-beside-the-spare.md) | The judge wanted facts that a revocation in the spare had cut off | fixed, in the judge |
 | [681](bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
@@ -378,7 +390,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [718](bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | fixed |
 | [719](bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | fixed, but for removals by 0.1.0 |
 | [720](bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed |
-| [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed; a subkey that is listed after a wipe is **open** |
+| [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | open (cost) |
 | [722](bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
 | [723](bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
 | [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
@@ -389,30 +401,30 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
 | [734](bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | fixed, but for a recorded answer |
+| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | open (wrong answer) |
 | [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
 | [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | ended by [one secret](../decisions/one-secret.md) |
 | [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
-| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | ended by [one secret](../decisions/one-secret.md) |
+| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | open (cost) |
 | [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [758](bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | partly fixed |
+| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | open (wrong answer) |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
-| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed by the home |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | partly fixed |
-| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | partly fixed |
+| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ended every meeting before the revocations had crossed | fixed by the home |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | open (wrong yes) |
+| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | limit A |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
-| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
-| [776](bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
-| [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |
-| [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
+| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refused writes but showed room went on allowing a removed member | fixed |
+| [776](bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cut was reported as damage | fixed |
+| [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside is never passed on | fixed |
+| [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare travels only in meetings | fixed |
 | [787](bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed |
 | [800](bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
 | [801](bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
@@ -420,13 +432,13 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [803](bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
 | [804](bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
 | [805](bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | fixed by the home |
-| [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed |
-| [807](bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | traced: one fixed by the home, one a fault of the judge |
+| [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment is cached, and what its key signs is stored as valid | fixed |
+| [807](bug-807-two-seeds-that-stay-open.md) | Two kinds of seed that stay open | traced: one fixed by the home, one a fault of the judge |
 | [808](bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | traced: the simulator's fault |
 | [809](bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | traced: one fixed by the home, one a fault of the judge |
-| [810](bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
+| [810](bug-810-a-capital-m-means-months.md) | `stale_after = "30M"` kept a device fresh for 913 days | fixed |
 | [811](bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
-| [840](bug-840-a-restore-without-birth-times.md) | Without times of birth, a backup that was put back in place trusted a revoked thief | fixed |
+| [840](bug-840-a-restore-without-birth-times.md) | Without times of birth, a restored folder trusted a revoked thief | fixed |
 | [870](bug-870-a-quiet-revocation-stays-quiet.md) | A quiet revocation is not offered after the operator has handed it in | fixed |
 | [871](bug-871-a-kill-costs-a-catching-up.md) | A kill in maintenance makes a device with one disk catch up again | fixed |
 | [872](bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | fixed |
@@ -435,99 +447,95 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [875](bug-875-a-record-that-no-label-counts.md) | A device with one disk loses an acknowledged revocation and does not notice | fixed |
 | [876](bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) | A full disk keeps a snapshot's revocations out of the second copy | fixed |
 | [877](bug-877-a-caller-has-the-home-checked-again.md) | Every caller has all unstored revocations checked again | fixed |
-| [878](bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy, and a wipe takes it | fixed |
-| [890](bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
+| [878](bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy | fixed |
+| [890](bug-890-roots-share-one-via.md) | A revoked root hides another root's undone edit | fixed |
 | [930](bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
 | [933](bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
 | [934](bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
 | [990](bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed |
-| [991](bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | partly fixed |
+| [991](bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | open (stop) |
 | [992](bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | fixed |
-| [993](bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
+| [993](bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open (stop) |
 | [1010](bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
 | [1011](bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
 | [1012](bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
 | [1013](bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
 | [1014](bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
-| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | partly fixed |
+| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open (wrong yes) |
 | [1016](bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
 | [1017](bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
 | [1018](bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | fixed |
 | [1019](bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |
 | [1020](bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | fixed |
-| [1030](bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression. Fixed for a late copy |
+| [1030](bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | open (old data) |
 | [1031](bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
 | [1040](bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
 | [1041](bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
-| [1070](../decisions/salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
 | [1100](bug-1100-one-chain-speaks-for-another.md) | A handover waits for a key whose other sponsor was handed over | fixed |
 | [1101](bug-1101-a-held-chain-fills-the-disk.md) | A failed read beside a peer's chain passes for a full disk | fixed |
 | [1102](bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |
 | [1103](bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
-| [1150](bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
+| [1150](bug-1150-pipeline-gaps.md) | Four gaps in the first pipeline | fixed |
 | [1210](bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
 | [1211](bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
 | [1220](bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed |
 | [1221](bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
 | [1222](bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
 | [1223](bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
-| [1240](bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | partly fixed |
-| [1241](bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
-| [1242](bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
+| [1240](bug-1240-revocations-that-wait-for-a-worker.md) | Revocations that waited for a worker were dropped | open (wrong yes) |
+| [1241](bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, a slow link carried nothing | fixed |
+| [1242](bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood | fixed |
 | [1260](bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
-| [1270](bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
-| [1271](bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
-| [1272](bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
-| [1290](bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
+| [1270](bug-1270-a-dropped-span-is-never-asked-about.md) | A dropped span is never asked about | fixed |
+| [1271](bug-1271-two-stalls-under-small-caps.md) | Two stalls under small caps | fixed |
+| [1290](bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open (cost) |
 | [1291](bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
-| [1310](bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
-| [1311](../decisions/bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
-| [1320](bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | partly fixed |
+| [1310](bug-1310-orphans-in-memory.md) | Memory grows with the orphans | open (cost) |
+| [1320](bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A key that was revoked in a scope that is not kept | limit H |
 | [1340](bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
-| [1341](bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
+| [1341](bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open (stop) |
 | [1390](bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
-| [1470](bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
+| [1470](bug-1470-a-start-grows-with-the-store.md) | A start grows with the store | open (cost) |
 | [1490](bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
 | [1500](bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
 | [1501](bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
 | [1502](bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
 | [1503](bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | fixed |
 | [1504](bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | fixed |
-| [1505](bug-1505-no-word-below-a-new-admin.md) | A partial caller gives no word below an admin that is new to it | fixed |
-| [1506](bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot does not give back its orphans | fixed |
-| [1507](../checks/partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |
-| [1508](bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open |
-| [1520](bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
-| [1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |
-| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | partly fixed |
-| [1523](bug-1523-the-fleet-view-makes-up-damage.md) | After a repair, each look at the fleet declared a sound store damaged | fixed |
+| [1505](bug-1505-no-word-below-a-new-admin.md) | A partial caller gave no word below an admin that was new to it | fixed |
+| [1506](bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot did not give back its orphans | fixed |
+| [1508](bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open (cost) |
+| [1520](bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signs a bulletin | fixed |
+| [1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree silenced every rebooted coordinator | fixed |
+| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop left an outdated note at rest | open (wrong yes) |
+| [1523](bug-1523-the-fleet-view-makes-up-damage.md) | The fleet view made up damage | fixed |
 | [1540](bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
-| [1541](bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open |
-| [1542](bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open |
-| [1543](bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open |
-| [1544](bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open |
+| [1541](bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open (stall) |
+| [1542](bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open (stall) |
+| [1543](bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open (stall) |
+| [1544](bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open (cost) |
 | [1545](bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
 | [1560](bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
-| [1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
-| [1581](bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | partly fixed |
+| [1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) | A moved second copy and a lost store | fixed |
+| [1581](bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a bulletin | open (stall) |
 | [1582](bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
 | [1600](bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
 | [1610](bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
 | [1620](bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
 | [1640](bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
-| [1720](bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
+| [1720](bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | open (loss) |
 | [1721](bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
 | [1722](bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1740](bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | partly fixed |
+| [1740](bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open (stall) |
 | [1750](bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | fixed |
-| [1751](bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
+| [1751](bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open (stall) |
 | [1760](bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
 | [1761](bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | fixed |
-| [1770](bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
-| [1800](bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | partly fixed |
+| [1770](bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | open (stall) |
+| [1800](bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | open (stop) |
 | [1801](bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
 | [1802](bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | fixed |
 | [1803](bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | fixed |
@@ -550,10 +558,10 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2024](bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | fixed |
 | [2025](bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
 | [2026](bug-2026-no-bulletin-before-a-shutdown.md) | An app that shuts down right after a meeting signs no bulletin | fixed |
-| [2027](bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | partly fixed |
+| [2027](bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | open (wrong answer) |
 | [2028](bug-2028-python-takes-a-string-for-a-list.md) | Python takes `keep="north"` as five scopes | fixed |
 | [2029](bug-2029-labels-break-the-schemas.md) | With `Prefer: labels`, some responses break their schemas | fixed |
-| [2030](bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | partly fixed |
+| [2030](bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | open (cost) |
 | [2031](bug-2031-android-stops-advertising.md) | An Android phone stops advertising after its first caller | fixed |
 | [2041](bug-2041-a-partial-admin-misses-a-new-key.md) | A partial admin who revoked a stolen tablet was told that it had no new key | fixed |
 | [2042](bug-2042-a-whole-bundle-hides-the-news.md) | A phone that had imported a whole bundle carried no new revocation | fixed |
@@ -565,7 +573,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2048](bug-2048-vouching-to-the-first-release.md) | A phone vouched to release 0.1.0 for a scope that it does not keep | fixed |
 | [2051](bug-2051-a-briefing-without-orphans.md) | A briefed device trusted a revoked device | fixed |
 | [2061](bug-2061-a-flood-holds-up-later-facts.md) | A flood holds up what is signed while it crosses | fixed |
-| [2062](bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | partly fixed |
+| [2062](bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | open (stall) |
 | [2063](bug-2063-stale-in-a-long-meeting.md) | Two devices go stale in the middle of a working meeting | fixed |
 | [2064](bug-2064-cut-meetings-escape-the-budget.md) | A full disk takes a device out of the radio's budget | fixed |
 | [2065](bug-2065-absent-peers-hold-up-a-revocation.md) | Peers that have just left hold up a revocation | fixed |
@@ -599,18 +607,18 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2350](bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
 | [2351](bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
 | [2352](bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | fixed |
-| [2353](bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | partly fixed |
-| [2354](bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open |
+| [2353](bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | limit A |
+| [2354](bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open (stall) |
 | [2355](bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
-| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | partly fixed |
+| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | limit H |
 | [2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
 | [2402](bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
 | [2403](bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
 | [2450](bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | fixed |
 | [2451](bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
-| [2452](bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | partly fixed |
+| [2452](bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | open (stall) |
 | [2453](bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | fixed |
-| [2454](bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open |
+| [2454](bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open (stall) |
 | [2460](bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | fixed |
 | [2461](bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | fixed |
 | [2462](bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | fixed |
@@ -627,16 +635,16 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2555](bug-2555-compact-hides-a-later-key.md) | After `compact`, an empty list of later keys is called complete | fixed |
 | [2556](bug-2556-a-lost-manifest-hides-a-widening.md) | A widened store that has lost its manifest can be declared current | fixed |
 | [2601](bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | fixed |
-| [2602](bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open |
-| [2603](bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open |
-| [2604](bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | partly fixed |
-| [2605](bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open |
+| [2602](bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open (stop) |
+| [2603](bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open (stop) |
+| [2604](bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | open (stall) |
+| [2605](bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open (stall) |
 | [2606](bug-2606-seventeen-full-subtrees.md) | Seventeen full subtrees make every meeting `cut` | fixed |
-| [2607](bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | open |
+| [2607](bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | limit B |
 | [2608](bug-2608-a-fact-that-the-recorder-never-read.md) | The history checker fails a fact that its recorder never read | fixed |
 | [2650](bug-2650-no-key-had-two-sponsors.md) | The checkers gave no key two sponsors | fixed |
 | [2651](bug-2651-a-void-request-is-enrolled.md) | A void request is enrolled | fixed |
-| [2652](bug-2652-a-removed-member-is-allowed-again.md) | A removed member is allowed again, although nobody added him | open |
+| [2652](bug-2652-a-removed-member-is-allowed-again.md) | A removed member is allowed again, although nobody added him | limit F |
 | [2653](bug-2653-a-judge-knows-more-than-a-wiped-device.md) | The history checker demanded a reason that a wiped device cannot know | fixed |
 | [2700](bug-2700-the-console-starts-a-team-that-exists.md) | The console signs a first roster unasked, and shuts a team out | fixed |
 | [2701](bug-2701-a-removal-is-called-an-addition.md) | Settling a conflict, a removal is called an addition | fixed |
@@ -665,13 +673,13 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2753](bug-2753-second-guardians-cannot-revoke.md) | The guardians under a second sponsor could not revoke | fixed |
 | [2754](bug-2754-a-late-copy-makes-a-conflict.md) | `handover recover` made a conflict that let in a member whom both admins had removed | fixed |
 | [2755](bug-2755-a-handover-shuts-a-subkey-out.md) | "costs nothing", and the revocation shut a subkey out of its team | fixed |
-| [2756](bug-2756-a-daemon-outlives-its-agent.md) | A daemon could not revoke once its ssh-agent had restarted | partly fixed |
+| [2756](bug-2756-a-daemon-outlives-its-agent.md) | A daemon could not revoke once its ssh-agent had restarted | open (stop) |
 | [2757](bug-2757-a-move-ends-a-daemon-with-an-agent.md) | `join` ended a daemon that took its encrypted key from ssh-agent | fixed |
-| [2758](bug-2758-an-agent-cannot-open-a-welcome.md) | With a key in ssh-agent, `accept` dropped the members' secret in silence | partly fixed |
+| [2758](bug-2758-an-agent-cannot-open-a-welcome.md) | With a key in ssh-agent, `accept` dropped the members' secret in silence | open (stop) |
 | [2759](bug-2759-a-partial-device-asks-for-a-given-consent.md) | A partial device asked for a consent that was given and accepted | fixed |
 | [2770](bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | fixed |
 | [2771](bug-2771-a-handover-waits-for-the-leavers-subkey.md) | `handover status` waited for ever for the leaver's own subkey | fixed |
-| [2772](bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | partly fixed |
+| [2772](bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | open (stall) |
 | [2773](bug-2773-a-stale-partial-device-still-blames.md) | A partial device that was also stale still asked for a given consent | fixed |
 | [2774](bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | fixed |
 | [2775](bug-2775-a-subkey-is-sent-for-the-secret.md) | `accept` told every subkey to fetch the members' secret | fixed |
@@ -681,7 +689,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2781](bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
 | [2782](bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
 | [2783](bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
-| [3000](bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | partly fixed |
+| [3000](bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | open (wrong yes) |
 | [3050](bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
 | [3051](bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
 | [3052](bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
@@ -690,10 +698,10 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3055](bug-3055-a-killed-provision-brings-a-key-back.md) | An app that is killed in `provision` brings a stolen key back | fixed |
 | [3056](bug-3056-a-locked-key-store-costs-the-note.md) | A start with a locked key store ends an app's answers | fixed |
 | [3057](bug-3057-a-partial-provision-drops-an-orphan.md) | A partial device's `provision` drops a device's revocation | fixed |
-| [3100](bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | open |
-| [3101](bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | partly fixed |
+| [3100](bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | open (wrong yes) |
+| [3101](bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | open (wrong yes) |
 | [3150](bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
-| [3151](bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | partly fixed |
+| [3151](bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | open (stall) |
 | [3152](bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | fixed |
 | [3200](bug-3200-a-second-join-erases-a-guardians-key.md) | A second `join` erased a guardian's key with no question | fixed |
 | [3201](bug-3201-except-is-ignored.md) | `handover accept --except` passed over a key further down | fixed |
@@ -703,15 +711,15 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3270](bug-3270-old-revocations-push-news-off-the-radio.md) | In an old network, the radio never sent most of a team's new revocations | fixed |
 | [3271](bug-3271-the-radio-is-silent-without-the-enrollment.md) | A radio did not send a revocation whose enrollment it lacked | fixed |
 | [3272](bug-3272-called-while-dialing.md) | A Bluetooth app that was called while it dialed never dialed again | fixed |
-| [3273](bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | partly fixed |
-| [3275](bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open |
+| [3273](bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | open (wrong yes) |
+| [3275](bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open (stall) |
 | [3300](bug-3300-a-restored-folder-starts-without-its-card.md) | A folder that is restored from nothing starts without its card | fixed |
 | [3301](bug-3301-a-whole-copy-is-called-missing.md) | A device does not start, and calls its whole second copy missing | fixed |
-| [3302](bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | partly fixed |
+| [3302](bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | open (stop) |
 | [3303](bug-3303-two-homes-keep-a-larger-reserve.md) | A short dip into the reserve can still last | fixed |
 | [3304](bug-3304-a-used-half-store-is-discarded.md) | A half store that release 0.2.0 has used is discarded | fixed |
 | [3305](bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | fixed |
-| [3320](bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
+| [3320](bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open (stop) |
 | [3322](bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
 | [3340](bug-3340-confirmed-by-witnesses-without-room.md) | Wiped devices were confirmed by witnesses that had no room for their revocations | fixed |
 | [3360](bug-3360-fetched-revocations-take-the-carriers-share.md) | Old revocations that a device fetched left no room for new ones | fixed |
@@ -720,127 +728,129 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3380](bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
 | [3381](bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
-| [3383](bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | partly fixed |
-| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | partly fixed |
+| [3383](bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that caught up after an admin fell called its lists complete | open (wrong answer) |
+| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open (wrong yes) |
 | [3385](bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
 | [3400](bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
 | [3401](bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
 | [3402](bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | fixed |
 | [3403](bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
-| [3420](bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | partly fixed |
+| [3420](bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | open (wrong yes) |
 | [3421](bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
 | [3422](bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
 | [3423](bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
 | [3440](bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
 | [3441](bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
-| [3442](bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | partly fixed |
+| [3442](bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | open (wrong yes) |
 | [3443](bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
 | [3460](bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | fixed |
-| [4000](bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open |
-| [4001](bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open |
+| [4000](bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open (stop) |
+| [4001](bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open (stall) |
 | [4050](bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
 | [4051](bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | fixed |
-| [4100](bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | partly fixed |
+| [4100](bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | open (wrong yes) |
 | [4101](bug-4101-a-long-search-ends-a-briefing.md) | Many rosters ended a new device's briefing | fixed |
-| [4102](bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | partly fixed |
-| [4150](bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | partly fixed |
-| [4200](bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | partly fixed |
-| [4201](bug-4201-a-full-member-stops-denials.md) | One stolen tablet stopped a partial device's denials for its team | open |
-| [4202](bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | partly fixed |
+| [4102](bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | open (wrong yes) |
+| [4150](bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | open (stall) |
+| [4200](bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | open (stall) |
+| [4201](bug-4201-a-full-member-stops-denials.md) | One stolen tablet stops a partial device's denials for its team | open (stall) |
+| [4202](bug-4202-a-full-disk-is-sent-the-same-marks.md) | A full disk is sent the same revoked subkeys in every meeting | open (stall) |
 | [4250](bug-4250-the-console-ignores-a-gap.md) | The console says "No rosters are in conflict" on a partial device | fixed |
 | [4251](bug-4251-a-removal-hits-the-old-key.md) | `roster remove` by nickname took off only a rescued device's old key | fixed |
 | [4252](bug-4252-a-fallen-key-becomes-a-guardian.md) | A revoked or cut-off key was taken as a guardian | fixed |
 | [4253](bug-4253-the-way-back-from-a-total-loss.md) | The guide's way back from a total loss left most branches refusing | fixed |
 | [4254](bug-4254-a-raise-misses-the-deputys-chain.md) | `allowance raise` did not say that a standing deputy must raise too | fixed |
 | [4255](bug-4255-a-failed-enroll-has-enrolled.md) | `enroll --team` with another admin's team failed, but had enrolled the key | fixed |
-| [4256](bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | partly fixed |
+| [4256](bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | open (wrong yes) |
 | [4257](bug-4257-an-apps-code-lacks-the-earlier-key.md) | An app's QR code left out a stolen tablet's earlier key | fixed |
 | [4258](bug-4258-an-apps-request-passes-for-a-newcomers.md) | An app's request for a second sponsor passed for a newcomer's | fixed |
 | [4259](bug-4259-revoked-while-the-key-store-waits.md) | A revoked tablet was rescued if its revocation came while the key store waited | fixed |
-| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | partly fixed |
+| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | open (wrong yes) |
 | [4261](bug-4261-an-orphan-dials-nobody.md) | A revocation that came before its enrollment dialed nobody | fixed |
 | [4262](bug-4262-the-consoles-codes-leave-some-out.md) | "Show them all as a QR code" left out revocations | fixed |
 | [4263](bug-4263-a-moved-app-is-deaf.md) | An app that had moved could not read datagrams until it met its sponsor | fixed |
 | [4264](bug-4264-an-apps-events-have-no-cursor.md) | An app that resumed its events skipped some | fixed |
 | [4265](bug-4265-a-screenshot-of-the-console-is-not-read.md) | Half the screenshots of the console's code for three revocations could not be read | fixed |
 | [4266](bug-4266-a-damaged-console-takes-no-code.md) | The console of a damaged device offered no way to scan a revocation | fixed |
-| [4267](bug-4267-shut-down-does-not-wait-for-calls.md) | `open` just after `shut_down` can find the folder in use | open |
+| [4267](bug-4267-shut-down-does-not-wait-for-calls.md) | `open` just after `shut_down` can find the folder in use | open (cost) |
 | [4268](bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
 | [4269](bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
-| [4300](bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | partly fixed |
+| [4300](bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | open (loss) |
 | [4301](bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
 | [4302](bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | fixed |
 | [4303](bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
 | [4305](bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
-| [4350](bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirms some old stores | partly fixed |
+| [4350](bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirmed some old stores | open (wrong answer) |
 | [4351](bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
 | [4352](bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | fixed |
-| [4353](bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtakes says that the store is damaged | fixed |
+| [4353](bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtook said that the store was damaged | fixed |
 | [4370](bug-4370-a-dead-enrollment-keeps-a-revocation-quiet.md) | A cut-off enrollment keeps a revocation from being passed on | fixed |
 | [4371](bug-4371-a-session-calls-a-revoked-peer-admitted.md) | A session calls a revoked peer admitted | fixed |
-| [4372](bug-4372-a-long-survey-is-given-up.md) | A device that holds few facts gives up on its peer's long survey | open |
+| [4372](bug-4372-a-long-survey-is-given-up.md) | A device that holds few facts gives up on its peer's long survey | open (stall) |
 | [4373](bug-4373-five-mistakes-of-the-simulator.md) | The simulator blames five sound devices | fixed |
 | [4400](bug-4400-a-restart-forgets-the-keys-called-revoked.md) | A restart gave the yes back to keys that their admin had called revoked | fixed |
 | [4401](bug-4401-a-silent-link-keeps-the-yes.md) | Keys that their admin had called revoked got a yes until a silent link timed out | fixed |
 | [4402](bug-4402-a-witness-lacks-a-second-list.md) | A witness vouched for a roster that it knew to be double-signed | fixed |
 | [4420](bug-4420-a-partial-device-denies-a-members-subkey.md) | A partial device denied a listed member's subkey | fixed |
-| [4421](bug-4421-a-whole-device-denies-a-members-subkey.md) | A whole device denies a listed member's subkey | open |
+| [4421](bug-4421-a-whole-device-denies-a-members-subkey.md) | A whole device denies a listed member's subkey | open (wrong answer) |
 | [4440](bug-4440-names-that-no-label-asks-for.md) | Nothing asked for the names behind a label | fixed |
 | [4441](bug-4441-a-record-added-again-hides-a-loss.md) | A stored record that was added again made up for a lost one | fixed |
-| [4442](bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved does not start | fixed |
+| [4442](bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved did not start | fixed |
 | [4460](bug-4460-a-lost-config-and-a-missing-card.md) | A device with a lost config began an empty second copy where its card had been | fixed |
-| [4461](bug-4461-the-log-does-not-show-who-knew.md) | A revoker who hears of a move from a snapshot is not told of the new key | fixed |
-| [4480](bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | partly fixed |
+| [4461](bug-4461-the-log-does-not-show-who-knew.md) | A revoker who heard of a move from a snapshot was not told of the new key | fixed |
+| [4480](bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | open (wrong yes) |
 | [4481](bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | fixed |
 | [4500](bug-4500-backup-of-half-a-store.md) | The simulator takes a backup of half a store for acknowledged | fixed |
-| [4501](bug-4501-only-the-name-of-a-notice.md) | A full disk keeps only the name of a notice, although the home has room | fixed |
-| [4502](bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needs its operator after harm to one disk | fixed |
-| [4503](bug-4503-meeting-stopped-by-a-cap.md) | A meeting that a cap stops leaves an unrelated enrollment behind | fixed |
-| [4504](bug-4504-answer-ends-as-unconfirmed.md) | A meeting with a further witness ends an answer | fixed |
+| [4501](bug-4501-only-the-name-of-a-notice.md) | A full disk kept only the name of a notice | fixed |
+| [4502](bug-4502-alarm-with-a-tiny-home.md) | A device with a tiny home needed its operator | fixed |
+| [4503](bug-4503-meeting-stopped-by-a-cap.md) | One of two facts with the same short id never crossed | fixed |
+| [4504](bug-4504-answer-ends-as-unconfirmed.md) | An answer ended as unconfirmed in a meeting with a further witness | fixed |
 | [4520](bug-4520-the-status-hides-two-refusals.md) | The status hid two kinds of refusal | fixed |
 | [4521](bug-4521-a-failed-read-refuses-a-whole-subtree.md) | A failed read of a key called revoked stops the yes for the caller's whole subtree | fixed |
 | [4522](bug-4522-a-depot-waits-with-its-only-witness.md) | A depot refuses about a team for as long as its only witness awaits a roster | fixed |
-| [4523](bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ends in a meeting with a lying witness | fixed |
+| [4523](bug-4523-an-answer-ends-in-a-meeting-with-a-liar.md) | An answer ended in a meeting with a lying witness | fixed |
 | [4524](bug-4524-one-violation-after-a-machine-rejoined.md) | The lab saw one violation on a machine that had rejoined | fixed |
 | [5000](bug-5000-partial-peers-end-a-rumor.md) | Partial peers of another scope ended a rumor | fixed |
 | [5001](bug-5001-anothers-fact-hides-an-own-decision.md) | Another's revocation hid a device's own from its schedule | fixed |
-| [5002](bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | partly fixed |
+| [5002](bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | open (stop) |
 | [5003](bug-5003-a-wider-keep-on-a-full-disk.md) | A device with a wider `keep` did not start on a full disk | fixed |
-| [5050](bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | partly fixed |
+| [5050](bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | open (wrong yes) |
 | [5051](bug-5051-the-consoles-code-drops-earlier-keys.md) | The console's code for one tablet dropped its oldest keys | fixed |
 | [5052](bug-5052-the-console-calls-a-consent-a-revocation.md) | The console called a handover's consent a revocation | fixed |
-| [5053](bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | partly fixed |
-| [5054](bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | partly fixed |
-| [5055](bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | partly fixed |
+| [5053](bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | open (wrong yes) |
+| [5054](bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | open (cost) |
+| [5055](bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | open (stall) |
 | [5100](bug-5100-a-key-guards-its-own-successor.md) | The key that a request gave up was taken as its guardian | fixed |
 | [5101](bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
 | [5102](bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
 | [5103](bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
-| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | partly fixed |
+| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | open (wrong yes) |
 | [5105](bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
 | [5260](bug-5260-a-remnant-after-a-failed-read.md) | The judge took a remnant for a lost fact | fixed |
 | [5261](bug-5261-doubted-keys-are-read-at-every-step.md) | A meeting looked up the doubted keys at every step | fixed |
 | [5262](bug-5262-the-status-misses-a-team-below-a-lacked-admin.md) | The status can miss a refusal below an admin that a witness lacks | fixed |
-| [5263](bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | open |
+| [5263](bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | open (stall) |
 | [5290](bug-5290-a-bound-that-left-no-gap.md) | A list of replaced keys was called complete after it had stopped at a bound | fixed |
 | [5291](bug-5291-a-true-warning-failed-a-test.md) | Seed 7 of `test_every_reading.py` failed on a true reply | fixed |
-| [5320](bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | partly fixed |
+| [5320](bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | open (wrong yes) |
 | [5370](bug-5370-an-older-peer-may-ask-sixteen-questions.md) | A peer without feature bit 7 could have 16 questions open | fixed |
 | [5400](bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
 | [5401](bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
 | [5402](bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
-| [5403](bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | open |
+| [5403](bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | open (stall) |
 | [5420](bug-5420-a-second-burst-undid-the-first-take-up.md) | A second burst of late facts left the first one's subtree unsettled at the caller | fixed |
-| [5440](bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open |
+| [5440](bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open (wrong yes) |
 | [5460](bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
 | [5461](bug-5461-the-judge-of-a-fallen-guardian.md) | The checker would have failed a true refusal of a guardian on a full disk | fixed |
 | [5480](bug-5480-a-thief-stalls-exports.md) | A thief's made-up earlier keys stalled exports | fixed |
 | [5500](bug-5500-a-repair-kept-unsynced-records.md) | A repair kept records that it had not synced | fixed |
 | [5501](bug-5501-a-torn-commit-in-an-old-store.md) | An old store's first commit passed for damage if it was torn | fixed |
-| [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | open |
-| [5503](bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | open |
-| [5504](bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open |
-| [5520](bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open |
+| [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | open (wrong yes) |
+| [5503](bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | open (stop) |
+| [5504](bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open (loss) |
+| [5520](bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open (wrong yes) |
 | [5540](bug-5540-pieces-make-a-span-overdue.md) | The pieces of a thief's huge fact made honest facts overdue | fixed |
-| [5541](bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | open |
+| [5541](bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | open (wrong yes) |
+
+<!-- to here -->

@@ -1,6 +1,6 @@
 # Bug 1030: a removal that release 0.1.0 signed is undone unseen
 
-Status: open (wrong answer). The upgrade from 0.1.0 clears such flags.
+Status: open (old data). The upgrade from 0.1.0 clears such flags.
 
 **Found by:** an independent check of the restated tests. **It is a regression:** both tests pass with `867e3b94`.
 

@@ -1,6 +1,6 @@
 # Bug 13: a revocation stayed behind if its key had no live enrollment
 
-Status: open (wrong yes). Past a bound, the revocation of a key with no live enrollment stays behind, and a new sponsor can bring the key back.
+Status: open (wrong yes). A thief signs thousands of revocations, or an admin compacts a store after a large region was revoked. The revocation of a key whose sponsor is revoked too may then not be passed on. If another admin enrolls that key again, devices that lack the revocation trust it. Once the new enrollment reaches any holder of the revocation, the revocation spreads like any other: in a model of 40,000 devices, 99% refuse the key within 5 to 7 hours. To be sure at once, revoke the key again on its new sponsor's device.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -107,3 +107,7 @@ The replaced tests and judges were read against the old ones:
 
 **Tried, and not kept** ([patch](bug-13-no-rooms.patch)). Without the rooms both marked tests pass, and four other tests in `carried/bounds.rs` fail. One tablet's thief then plants all its 12,288 revocations in place of 3,072, and none is ever deleted.
 Any larger room leaves [the two histories](#what-is-left) as they are.
+
+## Why it stays open
+
+[A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.

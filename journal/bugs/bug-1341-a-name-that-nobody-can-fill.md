@@ -1,6 +1,6 @@
 # Bug 1341: a doubted key needs a person if no peer holds its revocation
 
-Status: open (stop). So does a revoked key of which only the name is left anywhere.
+Status: open (stop). A device needs an operator if it knows a revoked key only by name, and no device holds the revocation any more.
 
 **Found by** the simulator: [four seeds](../checks/failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
 

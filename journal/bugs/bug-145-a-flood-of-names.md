@@ -1,6 +1,6 @@
 # Bug 145: a revoked thief's orphans kept devices from catching up
 
-Status: open (stall). So can a thief's orphans.
+Status: open (stall). A thief who revokes thousands of made-up keys can keep short meetings from finishing.
 
 **Found by:** an independent check of the fixes of bugs 13 and 100, which caused it.
 

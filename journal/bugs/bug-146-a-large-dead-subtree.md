@@ -1,6 +1,6 @@
 # Bug 146: below a fallen coordinator, some honest revocations never crossed
 
-Status: open (wrong yes). Past 8,192 cut-off keys, such a revocation can take many meetings to cross.
+Status: open (wrong yes). Over 8,192 keys below one revoked admin are revoked themselves, by a thief or as a region is wound up. One of those revocations can then take about 20 meetings to cross. If another admin enrolls that key again meanwhile, devices that lack the revocation trust it. Once the new enrollment reaches a holder of the revocation, gossip heals this, in 5 to 7 hours in the model. To be sure at once, revoke the key again on its new sponsor's device.
 
 **Found by:** an independent check of the fix of bug 13.
 
@@ -86,3 +86,7 @@ The judges now count a key in `Found` as offered. They were read, and are as str
 An offer that is not whole now also names 256 of the orphans that it leaves out, from a place that the salt picks (`OrphanOffer::drawn`). The peer takes those of whose keys it has an enrollment. So none of those stays behind for good. With 9,000 in one group it takes about 20 meetings, and a thief's flood makes that more.
 
 It costs 2.5 KB in such a round, and no refusal. The test is `further_meetings_bring_one_behind_…`. It does nothing for a key that the peer has never heard of, as in bugs 13, 481, 3100 and 3101: those are held to a room.
+
+## Why it stays open
+
+[A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.

@@ -1,6 +1,6 @@
 # Bug 1470: a start grows with the store
 
-Status: open (cost). Each start reads the whole second copy.
+Status: open (cost). Each start reads the whole second copy of the revocations, so it takes longer as they grow.
 
 **Open.** No answer is wrong, and nothing is lost.
 

@@ -1,6 +1,6 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
-Status: open (wrong yes). With over 256 callers at once, or a thief who uses up the meetings' memory, a caller can be cut before its revocations cross.
+Status: limit A. When over 256 callers reach a depot at once, or a thief uses up its memory for meetings, a caller can be cut off before the revocations have crossed. They cross at its next call. Before the handshake an honest caller looks like a thief's, and a caller that is cut holds what it would if the depot had had no news. A refusal after each cut call would let anyone who can cut a link stop answers.
 
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 

@@ -1,6 +1,6 @@
 # Bug 25: one scope's conflicts hid another's from the status
 
-Status: open (wrong answer). A stolen coordinator can clear a conflict's flag from `status`.
+Status: limit F. A stolen coordinator can clear a roster conflict's flag from `status`, by having two admins of her own making settle it. The roster query still lists the conflict. Two honest admins who settle a conflict leave the same facts, and a flag in both cases would stay up after every ordinary conflict until a root signed.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 2603: a device that has kept a copy needs its operator if no whole witness is left
 
-Status: open (stop). So does the loss of the store, if no whole witness is left.
+Status: open (stop). A device that has lost its store gives no answers if no witness that keeps the whole network is left.
 
 **Found by** the simulator and the history checker, once [limit C needed the loss of every copy](../decisions/narrower-excuses.md). **Open.** It breaks promise 10.
 

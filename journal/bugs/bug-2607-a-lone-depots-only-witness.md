@@ -1,6 +1,6 @@
 # Bug 2607: a revoked thief is a lone depot's only witness, for itself
 
-Status: open (wrong yes). Without `news_within`, a revoked thief can stay a lone depot's only witness.
+Status: limit B. A depot that meets nobody but a thief goes on trusting that thief, whose revocation never reaches it. The caller sends the same bytes whether it was revoked elsewhere or is honest and cut off with the depot, and a refusal in both cases would stop two honest devices for good. An operator who prefers that refusal sets `news_within`.
 
 **Found by** reading: the manual admits it, and `news_within` ends it. But that is off by default. **Open.**
 

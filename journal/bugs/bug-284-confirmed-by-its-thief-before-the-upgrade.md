@@ -1,6 +1,6 @@
 # Bug 284: a device that its thief confirmed under the earlier release stayed confirmed
 
-Status: open (wrong yes). A store of format 12 or 13 that took its stolen admin's snapshot, and that 0.1.0 or 0.2.0 has converted, trusts her until it meets a carrier.
+Status: open (old data). A store of format 12 or 13 that took its stolen admin's snapshot, and that 0.1.0 or 0.2.0 has converted, trusts her until it meets a carrier.
 
 **Found by:** an independent tester of the operator's tools. **Partly fixed:** see [the last part](#the-fix-of-the-rest).
 

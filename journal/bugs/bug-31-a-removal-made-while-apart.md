@@ -1,6 +1,6 @@
 # Bug 31: a removal made while two admins were apart was undone, with no flag
 
-Status: open (wrong answer). An undone removal is not flagged if release 0.1.0 signed it.
+Status: open (old data). An undone removal is not flagged if release 0.1.0 signed it.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 330: whoever carried a snapshot could take its orphans out
 
-Status: open (wrong yes). A bundle from before 0.1.0 catches a device up without its orphans.
+Status: open (old data). A bundle from before 0.1.0 catches a device up without its orphans.
 
 **Found by:** an independent tester, by reading, and then shown with real processes by an independent check.
 

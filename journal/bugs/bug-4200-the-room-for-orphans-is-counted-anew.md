@@ -1,6 +1,6 @@
 # Bug 4200: the room for orphans was counted anew for each message
 
-Status: open (stall). After a wipe or a region's fall, a partial phone takes up to 4,096 old revocations of other regions, which cuts a few short meetings. No test shows it.
+Status: open (stall). After a wipe or a region's fall, a partial phone takes up to 4,096 old revocations of other regions, which cuts a few short meetings.
 
 **Found by** an independent check of the core. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 4202: a full disk is sent the same revoked subkeys in every meeting
 
-Status: open (stall). A full disk is sent the same revoked subkeys in every meeting, until it has room. No test shows it.
+Status: open (stall). A full disk is sent the same revoked subkeys in every meeting, until it has room.
 
 **Found by** an independent check of the core. **Fixed,** but for the wasted bytes. Release 0.2.0 has it too.
 

@@ -1,6 +1,6 @@
 # Bug 481: a revoked thief plants thousands of revocations
 
-Status: open (wrong yes). Past 64 revocations below a fallen key, further ones are not offered.
+Status: open (wrong yes). A revoked admin, or a device below her, hands in over 64 revocations of keys below her. The device that takes them obeys them all, but passes on only the first 64. If another admin enrolls one of the other keys again, the other devices trust it. Once the new enrollment reaches that device, gossip heals this, in 5 to 7 hours in the model. To be sure at once, revoke the key again on its new sponsor's device.
 
 **Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
 
@@ -58,3 +58,7 @@ The shelf is gone. Those beyond 64 are quiet: in force, kept twice, and not offe
 
 **Tried, and not kept** ([patch](bug-481-offer-quiet-ones.patch)). It brings back the flood: 600 of a revoked thief's revocations count where 59 did, and three tests of the bound fail.
 The holder cannot offer only the honest ones. In one history a carrier hands over what the admin signed before her theft, and in another her thief has signed the same bytes about a puppet. Only the signer vouches for the date.
+
+## Why it stays open
+
+[A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.

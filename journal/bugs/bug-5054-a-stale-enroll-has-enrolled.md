@@ -1,6 +1,6 @@
 # Bug 5054: `enroll --team` refused as stale, but had enrolled the key
 
-Status: open (cost). `enroll` can fail as stale with the key enrolled, if the agreement ends between its two signatures. No test shows it.
+Status: open (cost). `enroll` can fail as stale with the key enrolled, if the agreement ends between its two signatures.
 
 **Found by** an independent check of the clients and the console. **Fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 5055: "No teammate is left to meet" while the whole team lacked the news
 
-Status: open (stall). A stolen admin's made-up teams slow `status` and the console, and add to the teammates yet to meet. Past eight teams, only listed members count. No test shows it.
+Status: open (stall). A stolen admin's made-up teams slow `status` and the console, and add to the teammates yet to meet. Past eight teams, only listed members count.
 
 **Found by** an independent check of the clients and the console. **Fixed.**
 

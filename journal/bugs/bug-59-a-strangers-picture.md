@@ -1,6 +1,6 @@
 # Bug 59: a stranger's small picture crashed a command, or held it
 
-Status: open (stop). A hostile picture takes 20 s to read. No test shows it.
+Status: open (stop). A hostile picture takes 20 s to read.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

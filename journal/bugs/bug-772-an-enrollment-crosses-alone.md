@@ -1,6 +1,6 @@
 # Bug 772: an enrollment crossed without the revocation in the spare
 
-Status: open (wrong yes). An enrollment crosses alone if the carrier has only its revoked key's name.
+Status: limit A. A device whose disk is completely full may know that a key is revoked, and yet have no room for the proof. It still passes that key's enrollment on, and the receiver trusts the key on the word of another witness that has not heard. The receiver cannot tell an unproved warning from a thief's lie, and the key's thief can show it the enrollment anyway.
 
 **Found by** a tester of the core. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 993: the upgrade turns one thief's mark into the alarm
 
-Status: open (stop). So does the upgrade of a device on which 0.1.0 had marked a subtree.
+Status: open (stop). A device on which release 0.1.0 had marked a subtree as incomplete needs an operator after the upgrade.
 
 **Found by:** [an independent check](../checks/home-check.md).
 
