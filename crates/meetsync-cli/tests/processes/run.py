@@ -1,4 +1,7 @@
-"""Runs the tests in this folder side by side, each in a process of its own. Arguments pick those whose names contain one."""
+"""Runs the tests in this folder side by side, each in a process of its own. Arguments pick those whose names contain one.
+
+For the queue of scripts/test, `--list` prints the names, and `--exact NAME` runs one test.
+"""
 
 import os
 import re
@@ -43,10 +46,14 @@ def main(words):
         return "two files of tests have the same name"
     sys.path += FOLDERS
     os.environ["PYTHONPATH"] = os.pathsep.join(FOLDERS)
+    if words[:1] == ["--exact"]:
+        return int(run(words[1]) == "FAILED")
     loader = unittest.TestLoader()
     found = list(names(loader.loadTestsFromNames(sorted(FILES))))
     if loader.errors:
         return "\n".join(loader.errors)
+    if words == ["--list"]:
+        return print(*found, sep="\n")
     picked = [name for name in found if any(word in name for word in words or [""])]
     with ThreadPoolExecutor(JOBS) as pool:
         outcomes = list(pool.map(run, sorted(picked, key=lambda name: not name.startswith(SLOW))))

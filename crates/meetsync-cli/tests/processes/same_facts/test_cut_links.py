@@ -99,14 +99,18 @@ class SecondRound(CutLinks):
         return found
 
     def test_nobody_catches_up_before_it_has_ended(self):
-        # Each search closes in on the latest cut. The messages vary in length, so one might miss it.
-        for _ in range(5):
-            too_few, enough = OPENING, 8 * OPENING
-            while enough - too_few > STEP:
-                budget = (too_few + enough) // 2
-                outcome, is_caught_up = self.meet_and_look(budget, self.add_orphan)
-                self.assertTrue(outcome == "complete" or not is_caught_up, "caught up by a cut meeting")
-                too_few, enough = (too_few, budget) if outcome == "complete" else (budget, enough)
+        too_few, enough = OPENING, 8 * OPENING
+        while enough - too_few > STEP:
+            budget = (too_few + enough) // 2
+            outcome, is_caught_up = self.meet_and_look(budget, self.add_orphan)
+            self.assertTrue(outcome == "complete" or not is_caught_up, "caught up by a cut meeting")
+            too_few, enough = (too_few, budget) if outcome == "complete" else (budget, enough)
+
+    # Each search closes in on the latest cut. The messages vary in length, so one might miss it. The five run side by side.
+    test_nor_in_a_second_search = test_nobody_catches_up_before_it_has_ended
+    test_nor_in_a_third_search = test_nobody_catches_up_before_it_has_ended
+    test_nor_in_a_fourth_search = test_nobody_catches_up_before_it_has_ended
+    test_nor_in_a_fifth_search = test_nobody_catches_up_before_it_has_ended
 
     def test_control_a_whole_meeting_catches_it_up(self):
         self.assertEqual(self.meet_and_look(1 << 16, lambda: None), ("complete", True))

@@ -1,0 +1,78 @@
+"""Meetings with the real program of the previous release, which scripts/build-previous-release builds."""
+
+import os
+import unittest
+from pathlib import Path
+
+from support import NO, YES, Device, ProcessTest
+
+PREVIOUS = os.environ.get("MEETSYNC_PREVIOUS", "")
+TEAM = "north/a"
+
+
+class Previous(Device):
+    """A device that runs the previous release, until it is upgraded."""
+
+    is_upgraded = False
+
+    def command(self, *arguments):
+        program, *rest = super().command(*arguments)
+        return [program if self.is_upgraded else PREVIOUS, *rest]
+
+
+@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
+class WithThePreviousRelease(ProcessTest):
+    def begin(self, root, depot):
+        """A root and a depot that have met, and a team of three."""
+        self.root, self.depot = root, depot
+        root.ok("found")
+        request = depot.ok("join", root.ok("invite")["invitation"], "--name", "depot")["request"]
+        depot.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+        self.kept, self.removed, self.stolen = (root.sponsor(name).key for name in ("kept", "removed", "stolen"))
+        depot.serve().meet(root.serve())
+        root.ok("roster", "add", TEAM, self.kept, self.removed, self.stolen, "--new-team", "--even-if-stale")
+        depot.meet(root)
+        self.assertEqual(self.answers(depot), [YES, YES, YES])
+        root.ok("roster", "remove", TEAM, self.removed, "--even-if-stale")
+        root.ok("revoke", self.stolen, "--yes")
+
+    def answers(self, device):
+        return [device.run("check", key, "--team", TEAM).returncode for key in (self.kept, self.removed, self.stolen)]
+
+    def assert_one_meeting_brings_the_news(self, caller, called):
+        subkey = self.depot.sponsor("app", "--role", "subkey").key
+        caller.meet(called)
+        for device in caller, called:
+            self.assertEqual(self.answers(device), [YES, NO, NO])
+            self.assertEqual(device.run("check", subkey).returncode, YES)
+        self.assertEqual(caller.ok("status")["facts"], called.ok("status")["facts"])
+
+    def test_it_calls_with_the_news(self):
+        self.begin(Previous(self, "root"), self.device("depot"))
+        self.assert_one_meeting_brings_the_news(self.root, self.depot)
+
+    def test_it_is_called_for_the_news(self):
+        self.begin(Previous(self, "root"), self.device("depot"))
+        self.assert_one_meeting_brings_the_news(self.depot, self.root)
+
+    def test_it_calls_for_the_news(self):
+        self.begin(self.device("root"), Previous(self, "depot"))
+        self.assert_one_meeting_brings_the_news(self.depot, self.root)
+
+    def test_it_is_called_with_the_news(self):
+        self.begin(self.device("root"), Previous(self, "depot"))
+        self.assert_one_meeting_brings_the_news(self.root, self.depot)
+
+    def test_its_store_opens_whole_after_the_upgrade(self):
+        self.begin(Previous(self, "root"), Previous(self, "depot"))
+        self.depot.meet(self.root)
+        facts = self.depot.ok("status")["facts"]
+        self.depot.stop()
+        self.depot.is_upgraded = True
+        self.assertEqual(self.depot.serve().ok("status")["facts"], facts)
+        self.assertEqual(self.depot.standing(self.stolen), "revoked")
+        self.assert_one_meeting_brings_the_news(self.depot, self.root)
+
+
+if __name__ == "__main__":
+    unittest.main()
