@@ -28,6 +28,7 @@ const BLOCK_BYTES: u64 = 4096;
 /// Each failed read of a dying disk can take seconds.
 const MAX_BAD_SECTORS: usize = 24;
 const MAX_RECORD_BYTES: usize = 2048;
+const LENGTH_BYTES: usize = size_of::<u16>();
 /// Just above the disk's reserve, it allocates only this part of its room ahead. That holds one team's share.
 const TIGHT_PART: u64 = 8;
 
@@ -634,8 +635,8 @@ fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
         reading.failure = Some(error);
         Vec::new()
     });
-    reading.unsynced =
-        records_in(labels.get(2 * LABEL_BYTES..).unwrap_or_default()).map(|(it, _)| it).collect();
+    let mut behind_labels = labels.get(2 * LABEL_BYTES..).unwrap_or_default().to_vec();
+    reading.unsynced = records_in(&mut behind_labels).into_iter().map(|(it, _)| it).collect();
     let decode = |bytes| Label::from_bytes(bytes, &reading.unsynced);
     if let Some((label, extent)) = labels.chunks(LABEL_BYTES).take(2).find_map(decode) {
         (reading.label, reading.extent) = (Some(label), extent);
@@ -669,20 +670,41 @@ fn read_records(file: &dyn File, reading: &mut Reading) -> Vec<u8> {
     // A checksum may end in zeros, just past the last chunk.
     bytes.extend([0; CHECKSUM_BYTES]);
     (reading.records, reading.ends) =
-        records_in(&bytes).map(|(it, end)| (it, FIRST_RECORD + end as u64)).unzip();
+        records_in(&mut bytes).into_iter().map(|(it, end)| (it, FIRST_RECORD + end as u64)).unzip();
     bytes.truncate(reading.ends.last().map_or(0, |end| (end - FIRST_RECORD) as usize));
     bytes
 }
 
-/// Each with the place where it ends.
-fn records_in(bytes: &[u8]) -> impl Iterator<Item = (HomeRecord, usize)> {
-    let first_from = |from: usize| {
-        (from..bytes.len()).find_map(|at| {
-            let ((origin, bytes), len) = unframe::<(Origin, &[u8])>(&bytes[at..])?;
-            Some((HomeRecord { origin, bytes: bytes.into() }, at + len))
+/// Each with the place where it ends. A flipped bit in a record that follows an intact one, or comes first, is corrected
+/// in `bytes`: while the other folder takes no write, this file has the only copy.
+fn records_in(bytes: &mut [u8]) -> Vec<(HomeRecord, usize)> {
+    let (mut records, mut from) = (Vec::new(), 0);
+    loop {
+        let at = |start: usize, (record, len): (HomeRecord, usize)| (record, start + len);
+        let next = first_record(&bytes[from..]).or_else(|| correct_first_record(&mut bytes[from..]));
+        let later = || (from..bytes.len()).find_map(|start| Some(at(start, first_record(&bytes[start..])?)));
+        let Some((record, end)) = next.map(|found| at(from, found)).or_else(later) else { return records };
+        records.push((record, end));
+        from = end;
+    }
+}
+
+/// The record with which `bytes` begin, and its length.
+fn first_record(bytes: &[u8]) -> Option<(HomeRecord, usize)> {
+    let ((origin, bytes), len) = unframe::<(Origin, &[u8])>(bytes)?;
+    Some((HomeRecord { origin, bytes: bytes.into() }, len))
+}
+
+/// Tries each bit against the record's checksum. The bit lies in the length, or else within what the length says.
+fn correct_first_record(bytes: &mut [u8]) -> Option<(HomeRecord, usize)> {
+    let suspects = frame_len(bytes).unwrap_or(LENGTH_BYTES).min(bytes.len());
+    itertools::iproduct!(0..suspects, 0..u8::BITS).find_map(|(offset, bit)| {
+        bytes[offset] ^= 1 << bit;
+        first_record(bytes).or_else(|| {
+            bytes[offset] ^= 1 << bit;
+            None
         })
-    };
-    std::iter::successors(first_from(0), move |(_, end)| first_from(*end))
+    })
 }
 
 fn frame(value: &impl Serialize) -> Vec<u8> {
@@ -692,8 +714,12 @@ fn frame(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+fn frame_len(bytes: &[u8]) -> Option<usize> {
+    let body = usize::from(u16::from_le_bytes(*bytes.first_chunk()?));
+    (1..MAX_RECORD_BYTES).contains(&body).then_some(LENGTH_BYTES + body + CHECKSUM_BYTES)
+}
+
 fn unframe<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, usize)> {
-    let len = Some(usize::from(u16::from_le_bytes(*bytes.first_chunk()?)));
-    let len = 2 + len.filter(|len| (1..MAX_RECORD_BYTES).contains(len))? + CHECKSUM_BYTES;
-    Some((postcard::from_bytes(&files::strip_checksum(0, bytes.get(..len)?)?[2..]).ok()?, len))
+    let len = frame_len(bytes)?;
+    Some((postcard::from_bytes(&files::strip_checksum(0, bytes.get(..len)?)?[LENGTH_BYTES..]).ok()?, len))
 }

@@ -708,7 +708,6 @@ fn a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read() {
 }
 
 #[test]
-#[should_panic(expected = "one bit has cost it")] // Known issue: bug 5504.
 fn one_flipped_bit_costs_no_revocation_that_only_the_second_folder_has_taken() {
     let net = Network::new();
     let (tablet, stolen) = (Tablet::new(&net, &net.teams[20][4], &[], settings()), &net.teams[1][2]);

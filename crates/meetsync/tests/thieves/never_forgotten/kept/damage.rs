@@ -121,7 +121,7 @@ fn a_record_that_is_damaged_in_both_files_counts_as_a_loss() {
     let (tablet, revocation) = (scene.set_up(&[]), scene.revocation());
     scene.store.fill_up();
     assert_eq!(tablet.add_facts(&revocation).unwrap(), [Intake::Stored]);
-    (0..2).for_each(|folder| flip_a_bit(&scene, folder));
+    (0..2).for_each(|folder| flip_two_bits(&scene, folder));
     scene.store.make_room();
     assert!(!scene.start().status().unwrap().caught_up);
 
@@ -136,9 +136,33 @@ fn a_record_that_is_damaged_in_both_files_counts_as_a_loss() {
     scene.assert_thief_stays_out(&tablet);
 }
 
-fn flip_a_bit(scene: &Tablet, folder: usize) {
+/// One would be corrected.
+fn flip_two_bits(scene: &Tablet, folder: usize) {
     let at = scene.place_in(folder);
-    scene.harm_home(folder, |bytes| bytes[at] ^= 1);
+    scene.harm_home(folder, |bytes| bytes[at] ^= 0b11);
+}
+
+/// The second start finds the record that the first has written back.
+#[test]
+fn one_flipped_bit_in_the_only_file_costs_nothing_nor_does_another_after_a_start() {
+    let scene = Tablet::new();
+    let (tablet, before) = (scene.set_up(&[]), scene.read_home(1));
+    scene.store.fill_up();
+    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
+    drop(tablet);
+    scene.remove_home(0);
+    scene.store.leave_free(0);
+    let (store, copy, now) = (scene.store.image(), scene.copy.image(), scene.read_home(1));
+    let record = Vec::from_iter(changed(&now, &before).filter(|at| *at >= SECTOR));
+    for at in record[0]..=record[record.len() - 1] {
+        scene.store.restore(store.clone());
+        scene.copy.restore(copy.clone());
+        for bit in [at % 8, (at + 1) % 8] {
+            scene.store.fail_writes_after(0, std::io::ErrorKind::Other);
+            scene.harm_home(1, |bytes| bytes[at] ^= 1 << bit);
+            assert!(is_revoked(&scene.start(), scene.stolen()), "bit {bit} of byte {at}");
+        }
+    }
 }
 
 #[test]
@@ -149,7 +173,7 @@ fn so_does_one_in_the_only_file() {
         scene.store.fill_up();
         assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
         scene.remove_home(lost);
-        flip_a_bit(&scene, 1 - lost);
+        flip_two_bits(&scene, 1 - lost);
         scene.store.make_room();
         assert!(!scene.start().status().unwrap().caught_up);
     }
@@ -180,7 +204,7 @@ fn assert_damage_shows_beside_a_file_that_is_behind(holds_earlier: bool) {
             let (empty, earlier) = (scene.read_home(behind), take_after_others(&scene, scene.start()));
             let old = if holds_earlier { &earlier[behind] } else { &empty };
             scene.harm_home(behind, |bytes| bytes.clone_from(old));
-            flip_a_bit(&scene, 1 - behind);
+            flip_two_bits(&scene, 1 - behind);
             assert!(!scene.start().status().unwrap().caught_up, "it notices no loss");
         }
     }
@@ -214,7 +238,7 @@ fn witnesses_cannot_make_up_for_damage_beside_a_file_that_is_behind() {
             if loses_sector {
                 lose_the_sector(&scene, 1 - behind)
             } else {
-                flip_a_bit(&scene, 1 - behind)
+                flip_two_bits(&scene, 1 - behind)
             }
             drop(scene.start());
             assert_refuses_until_handed_in_again(&scene, &scene.start());
