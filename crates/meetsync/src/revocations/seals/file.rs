@@ -8,7 +8,7 @@
 //! the second copy also holds the [change time](crate::platform::File::change_time) of the store's.
 //!
 //! On a disk with no room, a **hollow** seal takes its place: a file with no data, whose length is derived from its
-//! birthmark. It vouches for nothing, but a copy of it shows as one.
+//! birthmark, so that a copy of it shows as one. A second such file says in which mount the store was vouched for.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -21,6 +21,9 @@ use crate::store::{Result, StoreError, Subtree, files, unless_damaged};
 
 /// Any other seal is shorter.
 const HOLLOW_SIZES: Range<u64> = 4 << 10..256 << 10;
+/// Beside a hollow seal, a file whose length is derived from that seal's birthmark and its `vouched_in`. The seal's own
+/// length cannot say that, or a boot would make it look like a copy.
+const HOLLOW_MOUNT: &str = "seal-mount";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
@@ -49,8 +52,11 @@ impl Seal {
         let Some(file) = unless_damaged(files::open(disk, SEAL))? else { return Ok(Ok(Self::default())) };
         let (birthmark, size) = (file.birthmark()?, file.size()?);
         if HOLLOW_SIZES.contains(&size) {
-            let is_own = birthmark.is_none_or(|birthmark| hollow_size(&birthmark) == size);
-            return Ok(if is_own { Ok(Self::default()) } else { Err(Broken) });
+            return Ok(match birthmark {
+                Some(birthmark) if hollow_size(&birthmark) != size => Err(Broken),
+                Some(birthmark) => Ok(Self { vouched_in: hollow_mount(disk, &birthmark), ..Self::default() }),
+                None => Ok(Self::default()),
+            });
         }
         let bytes = unless_damaged(files::read_whole(disk, SEAL))?.unwrap_or_default();
         let Ok(((seal, then), follows)) = postcard::take_from_bytes::<(Self, Option<Vec<u8>>)>(&bytes) else {
@@ -167,15 +173,18 @@ impl Replacement {
         // A backup that was made of hard links still holds the old file.
         if let Some((birthmark, file)) = old {
             let other = birthmark.iter().map(|byte| !byte).collect();
-            let _ = seal.write(&*file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
+            let spoilt = seal.write(&*file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
+            // A hollow one has no block to write in. It vouches for nothing once it is blank.
+            let _ = spoilt.or_else(|_| file.truncate(0));
         }
+        let vouched_in = seal.vouched_in.clone();
         let is_renewed = match failure {
             None => true,
             // The old one's room is free now.
             Some(StoreError::Full) if had_old => !Self::begin(seal, disk.clone()).in_place().has_failed(),
             Some(_) => false,
         };
-        if !is_renewed && let Err(error) = leave_hollow(&*disk) {
+        if !is_renewed && let Err(error) = leave_hollow(&*disk, vouched_in) {
             tracing::debug!(%error, "could not leave a hollow seal");
         }
         is_renewed
@@ -191,12 +200,22 @@ impl Replacement {
 }
 
 /// A backup must hold some seal, or putting it back in place would leave a later one intact.
-fn leave_hollow(disk: &dyn Disk) -> std::io::Result<()> {
+fn leave_hollow(disk: &dyn Disk, vouched_in: Option<Vec<u8>>) -> std::io::Result<()> {
     let file = disk.create(SEAL)?;
-    match file.birthmark()? {
-        Some(birthmark) => file.truncate(hollow_size(&birthmark)),
-        None => disk.remove(SEAL),
+    let Some(birthmark) = file.birthmark()? else { return disk.remove(SEAL) };
+    file.truncate(hollow_size(&birthmark))?;
+    match vouched_in {
+        Some(mount) => disk.create(HOLLOW_MOUNT)?.truncate(hollow_size(&[birthmark, mount].concat())),
+        // Where files have no time of birth, an earlier one could fit this seal.
+        None if disk.open(HOLLOW_MOUNT).is_ok() => disk.remove(HOLLOW_MOUNT),
+        None => Ok(()),
     }
+}
+
+/// The present mount, if the hollow seal with that `birthmark` was left in it by a store that was vouched for.
+fn hollow_mount(disk: &dyn Disk, birthmark: &[u8]) -> Option<Vec<u8>> {
+    let size = disk.open(HOLLOW_MOUNT).and_then(|file| file.size()).ok()?;
+    disk.mount().filter(|mount| hollow_size(&[birthmark, mount].concat()) == size)
 }
 
 fn hollow_size(birthmark: &[u8]) -> u64 {

@@ -4,6 +4,7 @@ mod alarms;
 mod boots;
 mod bulletins;
 mod faults;
+mod hollow;
 mod moving;
 mod restores;
 mod resuming;

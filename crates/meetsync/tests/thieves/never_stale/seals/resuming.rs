@@ -160,7 +160,7 @@ fn a_kill_after_a_revocation_that_no_disk_took_brings_back_no_yes() {
     }
 }
 
-/// As on Android.
+/// Shared memory is full, or Android throttles the call that would replace the mark.
 #[test]
 #[should_panic(expected = "it has resumed")] // Known issue: bug 1522.
 fn a_kill_after_a_revocation_that_no_disk_and_no_memory_took_brings_back_no_yes() {
@@ -302,7 +302,6 @@ fn the_second_copy_moves_to_its_new_place_though_the_store_is_lost_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "Unconfirmed")] // Known issue: bug 4000.
 fn a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot() {
     let (net, disk) = (Network::new(), FaultyDisk::default().with_birthmarks());
     let platform = || Platform { disk: std::sync::Arc::new(disk.clone()), ..net.platform() };
