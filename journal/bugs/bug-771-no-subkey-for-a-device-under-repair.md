@@ -1,6 +1,6 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
-Status: open (wrong yes). A device under repair is handed only the latest 480 revocations.
+Status: limit A. A device under repair notes a carrier's old revocations until half of that carrier's share of its room for names is used, which is about 100,000 keys, and learns of the rest only after the repair. It has no room for all, and cannot tell which of them it needs.
 
 **Found by:** a tester of the core.
 
@@ -35,4 +35,16 @@ It is still open. `one_under_repair_is_handed_more_than_the_latest_in_some_meeti
 
 ## An attempt that was undone
 
-The peer named its revoked keys, and the device asked for 256 that it lacked in each call. Old revocations then used up the carrier's share of the home, and new ones were cut down to names ([bug 3360](bug-3360-fetched-revocations-take-the-carriers-share.md)). [The patch](bug-771-no-subkey-for-a-device-under-repair.patch) has that attempt, with the correction that was tried.
+The peer named its revoked keys, and the device asked for 256 that it lacked in each call. Old revocations then used up the carrier's share of the home, and new ones were cut down to names ([bug 3360](bug-3360-fetched-revocations-take-the-carriers-share.md)). A correction charged them to nobody, and let one carrier take two shares.
+
+## Fetching, within the carrier's share
+
+The fetching is back (`meeting/revocations_only/fetching.rs`), with no new message. The device checks each fetched revocation and keeps only its key's name, so that key is doubted and gets no yes until the revocation comes in a meeting. The names are charged to the carrier, and stop at half of its share. The room for whole revocations is not touched, so bug 3360 cannot come back.
+
+**Keeping them whole was tried first,** up to three quarters of the carrier's share. In the tests a share holds 577 revocations, and the 480 that come unasked fill 83% of it. So nothing was ever fetched, and no cap within the share can hold the marked test's 600. A name takes 8 bytes, where a record takes about 230.
+
+So the marked test, which demanded all 600 whole, is replaced. The new one demands, of 600 and of 3,000, that none gets a yes after witnesses that have not heard, that other keys are answered, and that one meeting then brings them all. One meeting also tells a device of the single revocation that it lacks from behind 3,000 that it has.
+
+**What is left.** In one history the carrier's further revocations are of keys that the store trusts, and in the other they are a thief's junk. A device that cannot read its store sees the same bytes, and has no room for all. The marked test is `so_it_is_beyond_the_carriers_share_of_the_home`. A call fetches 256 at most, so more take several calls. A carrier of the last release serves none.
+
+**Cost.** A fetched key is refused where it could have been denied, until the first meeting with a holder. If very many are doubted, their subtrees are widened, and the device is no witness for those meanwhile. A meeting with a device under repair has up to 64 KB of names more, if the carrier holds more than its final revocations.

@@ -55,6 +55,21 @@ impl Ledger {
         );
     }
 
+    /// For old revocations that a device under repair has asked the peer with that `chain` for. Their keys are doubted, as
+    /// far as there is [room](Self::room_for_fetched).
+    pub(crate) fn keep_names_of_fetched(&self, facts: &[Fact], chain: &[Key]) {
+        let revocations = facts.iter().filter_map(Fact::revocation).take(self.room_for_fetched(chain));
+        let verified = self.verify(&revocations.cloned().collect_vec()).into_iter().flatten().collect_vec();
+        let names = verified.iter().filter(|it| self.is_proved(it)).filter_map(|it| revoked_name(it));
+        let stake = Stake::Unjudged(carrier_of(chain));
+        self.home.keep_records(self, &[], names.map(|name| (name, stake.clone())).collect());
+    }
+
+    /// How many more of those it would keep.
+    pub(crate) fn room_for_fetched(&self, chain: &[Key]) -> usize {
+        self.home.room_for_fetched(&carrier_of(chain))
+    }
+
     /// For revocations whose commit has failed, and whose keys the store may not know.
     pub(crate) fn keep_as<'f>(
         &self,

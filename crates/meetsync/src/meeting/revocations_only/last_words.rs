@@ -125,7 +125,7 @@ pub struct Hearing {
 
 #[derive(Default)]
 pub struct Heard {
-    pub reply: Option<Message>,
+    pub reply: Vec<Message>,
     /// How many revocations were new, and what those that were asked for and are no longer needed took of the link.
     pub new: u64,
     pub useful_bytes: usize,
@@ -150,7 +150,7 @@ impl Hearing {
     pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
         match words {
             LastWords::Names(List(named)) => {
-                Ok(Heard { reply: Some(self.ask(host, &named)?), ..Heard::default() })
+                Ok(Heard { reply: vec![self.ask(host, &named)?], ..Heard::default() })
             }
             LastWords::Revocations(bytes) if !self.has_failed => self.take(host, &bytes),
             _ => Ok(Heard::default()),

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use serde_bytes::ByteBuf;
 
-use super::last_words::{Heard, Hearing};
+use super::last_words::{Handing, Heard, Hearing};
+use crate::fact::Key;
+use crate::meeting::codec::ShortId;
 use crate::meeting::limits::MAX_FINAL_REVOCATIONS;
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::opening::admission;
@@ -16,12 +18,15 @@ pub struct Refusing {
     /// How many more final revocations it will take.
     left: usize,
     hearing: Option<Hearing>,
+    /// The key of a peer that cannot read its store, and the meeting's salt.
+    pub may_fetch: Option<(Key, [u8; 32])>,
+    handing: Option<Box<Handing>>,
 }
 
 impl Refusing {
     /// It takes final revocations, and with a `hearing` asks for further ones.
     pub fn listening(hearing: Option<Hearing>) -> Self {
-        Self { left: MAX_FINAL_REVOCATIONS, hearing }
+        Self { left: MAX_FINAL_REVOCATIONS, hearing, ..Self::default() }
     }
 
     /// Takes a final revocation, along with those that follow it in `waiting`.
@@ -44,10 +49,29 @@ impl Refusing {
     }
 
     pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
+        if let LastWords::Want(wanted) = &words {
+            return Ok(Heard { reply: self.serve(host, &wanted.0)?, ..Heard::default() });
+        }
         Ok(self.hearing.as_mut().map(|hearing| hearing.hear(host, words)).transpose()?.unwrap_or_default())
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.hearing.as_ref().map_or(0, Hearing::memory_bytes)
+            + self.handing.as_deref().map_or(0, Handing::memory_bytes)
+    }
+
+    /// Choosing the names reads every mark, so only a trusted peer may [fetch](super::fetching).
+    fn serve(&mut self, host: &Host, wanted: &[ShortId]) -> Result<Vec<Message>> {
+        if let Some(handing) = &mut self.handing {
+            return Ok(handing.answer(host, wanted)?.unwrap_or_default());
+        }
+        if let Some((peer, salt)) = self.may_fetch.take()
+            && let admission::Admission::Full(_) = admission::by_store(host, &peer)?
+        {
+            let (handing, names) = Handing::begin(host, salt)?;
+            self.handing = Some(handing.into());
+            return Ok(vec![names]);
+        }
+        Ok(Vec::new())
     }
 }

@@ -2,20 +2,22 @@
 //!
 //! That side says so in its offer, and passes on its latest revocations, and then those that the other asks for
 //! (`salvage`). The other hands it the revocations that it would hand to a peer that refuses it, and its latest.
+//! It can then ask for earlier ones (`fetching`).
 //! A device under the home's alarm meets in the same way, since any peer may be a key whose revocation it has lost.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
+use super::fetching::Fetching;
 use super::last_words::Hearing;
 use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::List;
 use crate::meeting::limits::{
-    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
-    MAX_HANDED_BEYOND,
+    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, FURTHER_WANTED, HANDED_BEYOND_BYTES,
+    MAX_FINAL_REVOCATIONS, MAX_HANDED_BEYOND,
 };
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::opening::admission;
@@ -33,6 +35,7 @@ pub struct Listening {
     has_handed_over: bool,
     has_said_bye: bool,
     salvage: Option<Salvage>,
+    fetching: Option<Fetching>,
     has_heard_chain: bool,
     /// The home shares its room by the peer's chain, so that a thief's junk crowds out no carrier.
     carrier: Option<Subtree>,
@@ -60,8 +63,8 @@ fn handover(host: &Host) -> Result<Vec<Message>> {
     Ok(messages)
 }
 
-/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. A peer that refuses this
-/// device would ask for those by name, but this one cannot tell which it needs.
+/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. They go unasked, since the
+/// link may go, and release 0.2.0 asks for none.
 fn latest_except(host: &Host, handed: &BTreeSet<Key>) -> Result<Vec<Fact>> {
     let view = host.view()?;
     let keys = view
@@ -77,8 +80,14 @@ impl Listening {
         Self { is_outage, ..Self::default() }
     }
 
+    fn most_beyond(&self) -> usize {
+        MAX_HANDED_BEYOND
+            + if self.fetching.as_ref().is_some_and(Fetching::is_over) { FURTHER_WANTED } else { 0 }
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.salvage.as_ref().map_or(0, Salvage::memory_bytes)
+            + self.fetching.as_ref().map_or(0, Fetching::memory_bytes)
     }
 }
 
@@ -105,7 +114,9 @@ impl Meeting {
         self.outgoing.extend(handover(host)?);
         // An earlier release takes this for the end.
         self.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
-        self.stage = Stage::Refusing(Refusing::listening(Some(Hearing::new(false))));
+        let mut refusing = Refusing::listening(Some(Hearing::new(false)));
+        refusing.may_fetch = self.channel.peer().map(|peer| (peer, self.channel.salt()));
+        self.stage = Stage::Refusing(refusing);
         Ok(())
     }
 
@@ -130,18 +141,25 @@ impl Meeting {
                     revocations.extend(Fact::decode(&bytes));
                 }
                 (Message::LastWords(LastWords::Revocations(facts)), _)
-                    if listening.heard_beyond < MAX_HANDED_BEYOND =>
+                    if listening.heard_beyond < listening.most_beyond() =>
                 {
                     listening.heard_beyond += FURTHER_AT_ONCE;
                     let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
                     revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
                 }
                 (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
+                (Message::LastWords(LastWords::Names(List(names))), _) if listening.fetching.is_some() => {
+                    listening.fetching.iter_mut().for_each(|fetching| fetching.hear(&names))
+                }
                 // It is done.
                 _ => self.stage = Stage::Over,
             }
         }
-        host.ledger.keep_unchecked(&revocations, listening.carrier.as_ref().map(|chain| &chain[..]));
+        let carrier = listening.carrier.as_ref().map(|chain| &chain[..]);
+        match carrier.filter(|_| listening.fetching.as_ref().is_some_and(Fetching::is_over)) {
+            Some(chain) => host.ledger.keep_names_of_fetched(&revocations, chain),
+            None => host.ledger.keep_unchecked(&revocations, carrier),
+        }
         let latest = |most| {
             let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
             host.ledger
@@ -161,7 +179,13 @@ impl Meeting {
         }
         if let Some(wanted) = wanted.filter(|_| !listening.has_said_bye) {
             let begin = || Salvage::new(host, latest(FURTHER_NAMED), self.channel.salt());
-            match listening.salvage.get_or_insert_with(begin).answer(host, &wanted) {
+            let mut turn = listening.salvage.get_or_insert_with(begin).answer(host, &wanted);
+            // A peer that had none beyond the final revocations has no more.
+            let has_room = || carrier.is_some_and(|chain| host.ledger.room_for_fetched(chain) > 0);
+            if turn.is_none() && listening.heard_beyond > 0 && has_room() {
+                turn = listening.fetching.get_or_insert_default().next_turn(host)?;
+            }
+            match turn {
                 Some(turn) => self.outgoing.extend(turn),
                 None => self.stage = Stage::Over,
             }

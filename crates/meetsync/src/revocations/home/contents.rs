@@ -196,10 +196,7 @@ impl Contents {
     pub fn insert_names(&mut self, names: &[Name], stake: &Stake) -> usize {
         let (used, room) = (self.used[NAMES], self.room[NAMES]);
         let (origin, left) = match stake {
-            Stake::Unjudged(carrier) => {
-                let left = room.saturating_sub(used + self.owed_by(carrier, NAMES));
-                (Origin::CarriedNames(*carrier), left / (1 + carrier.len() as u64))
-            }
+            Stake::Unjudged(carrier) => (Origin::CarriedNames(*carrier), self.share_left(carrier, room)),
             Stake::Unpaid => (JUDGED_NAMES, (room / UNPAID_NAMES).saturating_sub(used)),
             _ => (JUDGED_NAMES, room.saturating_sub(used)),
         };
@@ -208,6 +205,16 @@ impl Contents {
         let placed = &names[..names.len().min(most)];
         records_of(placed, origin).for_each(|record| self.push(record));
         placed.len()
+    }
+
+    /// The bytes that are left of a carrier's share of so much `room` for names.
+    fn share_left(&self, carrier: &Carrier, room: u64) -> u64 {
+        room.saturating_sub(self.used[NAMES] + self.owed_by(carrier, NAMES)) / (1 + carrier.len() as u64)
+    }
+
+    /// How many names of old revocations may still be fetched from `carrier`. Half of its share is left for its news.
+    pub fn room_for_fetched(&self, carrier: &Carrier) -> usize {
+        self.share_left(carrier, self.room[NAMES] / 2) as usize / size_of::<Name>()
     }
 
     /// For names that are paid for.

@@ -57,6 +57,10 @@ impl Doubts {
         self.0.iter().flatten().copied().collect()
     }
 
+    pub fn has(&self, name: &Name) -> bool {
+        self.0.contains(name)
+    }
+
     pub fn first_on(&self, chain: &[Key]) -> Option<Key> {
         chain.iter().find(|key| self.0.contains(&name_of(key))).copied()
     }

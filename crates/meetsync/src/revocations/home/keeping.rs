@@ -10,7 +10,7 @@ use super::doubts::revoked_name;
 use super::draining::is_worth_emptying;
 use super::{Home, HomeHost, State};
 use crate::fact::Fact;
-use crate::revocations::{HomeRecord, Loss, NAMES, Name, REVOCATIONS};
+use crate::revocations::{Carrier, HomeRecord, Loss, NAMES, Name, REVOCATIONS};
 use crate::store::{Result, StoreError};
 
 /// A full home merges its records of names if that frees this part of its room.
@@ -185,6 +185,10 @@ impl Home {
     pub(crate) fn has_room_for_repeats(&self, bytes: u64) -> bool {
         let contents = &self.state.lock().contents;
         contents.used(REVOCATIONS) + bytes <= contents.room(REVOCATIONS) / 8
+    }
+
+    pub(in crate::revocations) fn room_for_fetched(&self, carrier: &Carrier) -> usize {
+        self.state.lock().contents.room_for_fetched(carrier)
     }
 
     /// Whether keeping so many more revocations could raise the alarm.

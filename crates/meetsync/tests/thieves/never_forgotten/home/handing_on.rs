@@ -64,17 +64,69 @@ fn one_that_takes_no_write_hands_on_all_in_some_meetings_and_none_is_complete() 
     assert_eq!(count_held(&peer, &all), all.len());
 }
 
-#[test]
-#[should_panic(expected = "stay behind")] // Known issue: bug 771.
-fn one_under_repair_is_handed_more_than_the_latest_in_some_meetings() {
-    let scene = Scene::new();
-    let (history, all) = scene.junk(&scene.net.teams[1][0], Role::Subkey, 600);
-    let tablet = under_repair(&scene, &history);
+/// It meets the carrier of `count` revocations of subkeys, and after its repair only witnesses that have not heard.
+fn assert_no_yes_for_any_that_was_carried(scene: &Scene, count: usize) {
+    let admin = &scene.net.teams[1][0];
+    let keys = Vec::from_iter((0..count).map(|_| scene.net.enroll(admin, Role::Subkey)));
+    let history = Vec::from_iter(keys.iter().map(Member::enrollment));
+    let all = Vec::from_iter(keys.iter().map(|key| scene.net.revoke(admin, key)));
+    let tablet = under_repair(scene, &history);
     let carrier = scene.net.device(&scene.net.teams[8][4], &[&history[..], &all].concat());
     for _ in 0..20 {
         meet(&carrier, &tablet);
     }
     maintain(&tablet);
-    assert_eq!(count_held(&tablet, &all[599..]), 1);
-    assert_eq!(count_held(&tablet, &all[..1]), 1, "the oldest stay behind");
+    assert_eq!(count_held(&tablet, &all[count - 1..]), 1);
+    assert!(!scene.comes_to_trust(&tablet, &history, &keys[0]), "the oldest stay behind");
+    assert!(keys.iter().all(|key| !matches!(tablet.is_trusted(&key.key()), Ok(true))));
+    assert!(tablet.is_trusted(&scene.net.teams[5][3].key()).unwrap());
+    meet(&carrier, &tablet);
+    assert_eq!(count_held(&tablet, &all), count);
+    assert!(tablet.is_trusted(&scene.net.teams[1][3].key()).unwrap());
+}
+
+#[test]
+fn one_under_repair_is_told_of_more_than_the_latest_in_some_meetings() {
+    [600, 3000].into_iter().for_each(|count| assert_no_yes_for_any_that_was_carried(&Scene::new(), count));
+}
+
+#[test]
+#[should_panic(expected = "stay behind")] // Known issue: bug 771.
+fn so_it_is_beyond_the_carriers_share_of_the_home() {
+    let mut scene = Scene::new();
+    scene.settings.caps.name_bytes = 4 << 10;
+    assert_no_yes_for_any_that_was_carried(&scene, 600);
+}
+
+#[test]
+fn one_meeting_tells_it_of_a_revocation_from_behind_thousands_that_it_has() {
+    both_ways(|order| {
+        let scene = Scene::new();
+        let admin = &scene.net.teams[1][0];
+        let (oldest, (mut history, later)) =
+            (scene.net.enroll(admin, Role::Subkey), scene.junk(admin, Role::Subkey, 3000));
+        history.push(oldest.enrollment());
+        let tablet = under_repair(&scene, &[&history[..], &later].concat());
+        let held = [&history[..], &[scene.net.revoke(admin, &oldest)], &later].concat();
+        let carrier = scene.net.device(&scene.net.teams[8][4], &held);
+        let [dialer, listener] = order([&tablet, &carrier]);
+        meet(dialer, listener);
+        assert!(!scene.comes_to_trust(&tablet, &history, &oldest));
+    });
+}
+
+/// Bug 3360. The revocations that come unasked leave room for 97.
+#[test]
+fn what_it_has_fetched_leaves_room_for_the_carriers_news() {
+    let scene = Scene::new();
+    let (mut history, old) = scene.junk(&scene.net.teams[1][0], Role::Subkey, 1200);
+    let (enrolled, news) = scene.junk(&scene.net.teams[2][0], Role::Device, 90);
+    history.extend(enrolled);
+    let tablet = under_repair(&scene, &history);
+    let carrier = scene.net.device(&scene.net.teams[8][4], &[&history[..], &old].concat());
+    (0..5).for_each(|_| _ = meet(&carrier, &tablet));
+    give(&carrier, &news);
+    meet(&carrier, &tablet);
+    maintain(&tablet);
+    assert_eq!(count_held(&tablet, &news), news.len());
 }
