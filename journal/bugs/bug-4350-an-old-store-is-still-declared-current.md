@@ -1,6 +1,6 @@
 # Bug 4350: `declare-current` still confirmed some old stores
 
-Status: open (wrong answer). `declare-current` accepts an old store that is restored again after its first commit has failed. No test shows it.
+Status: fixed
 
 **Found by** [an independent check](../checks/store-fixes-checked.md) of the fix of [bug 3422](bug-3422-declared-current-with-a-loss.md), of which it is the rest. **Fixed.**
 
@@ -26,3 +26,11 @@ The tests are in `test_declared_with_a_loss.py`. The two marked ones are unmarke
 If the second folder is lost or put back as well, the operator's word is all there is, as before.
 
 An independent check ran 15 moves and restores on real programs, some with release 0.2.0 between. It found bugs [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) and [5503](bug-5503-a-former-card-after-a-provisioning.md). This fix also bred [bug 5501](bug-5501-a-torn-commit-in-an-old-store.md).
+
+## Restored again after a failed commit
+
+The first commit of an old store set the second folder's acknowledgement back to that store's head, so that a torn write would not pass for damage. If the commit then failed, the same backup matched it, and showed no loss.
+
+The review proposed a file `lost` in the second folder. Every move would have had to carry it, and every new store to remove it. Instead that commit now writes an acknowledgement that names no store: its id is inverted. A torn write still passes for one, and a restored store meets the existing rule that another store has run here. A commit that succeeds replaces it, and so does mending the loss. The last release reads it as another store's too.
+
+The tests are in `old_head.rs`. **Cost:** no further write, sync or refusal.

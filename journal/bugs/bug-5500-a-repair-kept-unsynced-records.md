@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent check of the store's fixes, which traced seed 6 of `--wide-damage` under [the patch of bug 85](bug-85-a-third-sync.patch). **Fixed.** It was not shown on real programs.
+**Found by** an independent check of the store's fixes, which traced seed 6 of `--wide-damage` under a patch for [bug 85](bug-85-an-old-head-hid-a-loss.md). **Fixed.** It was not shown on real programs.
 
 An old store is put back, and a commit is killed while it writes. The second folder knows of a longer log, so a repair keeps the intact records. It took that length as proof that they were synced. A later power cut dropped eight revocations that the device had listed as held. Six came back at the start.
 

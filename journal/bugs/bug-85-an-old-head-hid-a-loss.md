@@ -1,6 +1,6 @@
 # Bug 85: an old head hid damage to the log
 
-Status: open (loss). If the head's copies in both folders are old or lost, a log that is cut or spoilt at its end passes for a power cut.
+Status: limit C. If every file in both folders but the log is put back to before a commit, and the log is cut or spoilt within that commit, the loss passes for a power cut. The files are the very ones that a power cut in that commit leaves, and to refuse after each of those would leave a team that loses power together with no witness.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -68,8 +68,18 @@ To refuse in the first is to refuse after each such power cut, and devices that 
 
 ## A third sync: built, and not kept
 
-[The patch](bug-85-a-third-sync.patch) syncs the second folder's copy before a commit is acknowledged, unless the home has all its records. Its test, with a power cut, an old `head` and a cut log, fails without it and passes with it. An ordinary commit then waits for three syncs in a row, and not two.
+A patch syncs the second folder's copy before a commit is acknowledged, unless the home has all its records. Its test, with a power cut, an old `head` and a cut log, fails without it and passes with it. An ordinary commit then waits for three syncs in a row, and not two.
 
 With it, seed 6 of `--wide-damage` failed as `Durable`: after an old disk, a repair and a last power cut, a device lacked a revocation that it had acknowledged. The seed passes without the patch. **That was not traced,** and may be an older bug that the patch only brings into this seed. So the case stays open, with a fix left to finish.
 
 An independent check then traced it to [bug 5500](bug-5500-a-repair-kept-unsynced-records.md), which is fixed. With that fix the seed passes under the patch. The patch is still not applied: it came too late for a wider run.
+
+## The third sync, kept
+
+A commit now syncs the second folder's acknowledgement before its callers are told (`store/group_commit.rs`). Unlike in the patch, that comes after the commit is visible, and outside every lock. So it holds up neither the next commit nor a revocation: revocations alone are still in force after one round of syncs and make no further one, and those beside other facts after two, as before.
+
+`so_is_one_after_a_power_cut` fails without it. `a_commit_and_its_maintenance_make_few_syncs` pinned the old counts, and now pins 3 for a plain commit and 7 for a mixed one. A revocation's 8 are unchanged.
+
+**Cost.** No refusal. The callers of a commit with facts other than revocations wait for one more sync, about 10 ms on a phone. That was not measured. If the sync fails, the commit still counts.
+
+**What is left** is the forced case above, which the independent check upheld. Its marked test is `so_is_one_though_the_second_folder_is_old_too`.

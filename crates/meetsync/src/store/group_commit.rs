@@ -16,6 +16,7 @@ use super::error::{Result, StoreError, damaged};
 use super::log::{LogChecksum, Position, Record};
 use super::view::View;
 use crate::fact::Fact;
+use crate::platform::File;
 
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
 /// What became of a group, once that is known.
@@ -141,12 +142,15 @@ impl Store {
                 // The next transaction needs only the checksum.
                 let checksum = bytes[bytes.len() - size_of::<LogChecksum>()..].to_vec();
                 let (view, start, bytes) = (view.clone(), *start, std::mem::replace(bytes, checksum));
-                break Commit { store: self, view, start, bytes, lock, outcome, result: None };
+                let unsynced = OnceLock::new();
+                break Commit { store: self, view, start, bytes, lock, outcome, result: None, unsynced };
             }
             self.commits.changed.wait(&mut groups);
         };
         drop(groups);
         let result = commit.view.check().and_then(|()| write(&mut commit));
+        // The commit is visible and no lock is held, so this holds up neither a revocation nor the next commit.
+        commit.unsynced.take().into_iter().flatten().for_each(|acknowledgement| drop(acknowledgement.sync()));
         commit.result.insert(result).clone()
     }
 }
@@ -161,6 +165,8 @@ pub struct Commit<'a> {
     lock: Option<CommitLock<'a>>,
     outcome: Outcome,
     result: Option<Result<()>>,
+    /// The second folder's [acknowledgement](super::head), once this commit has written it.
+    unsynced: OnceLock<Option<Arc<dyn File>>>,
 }
 
 /// Records that are durable in the log, and that the head does not count yet.
@@ -257,7 +263,9 @@ impl Commit<'_> {
 impl Appended<'_> {
     /// The second sync, that of the head.
     pub fn confirm(mut self) -> Result<()> {
-        self.commit.with_reserve(|| self.appender.confirm(&self.commit.view.log, self.written))
+        self.commit.with_reserve(|| self.appender.confirm(&self.commit.view.log, self.written))?;
+        _ = self.commit.unsynced.set(self.appender.second_acknowledgement());
+        Ok(())
     }
 }
 

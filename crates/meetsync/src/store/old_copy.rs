@@ -1,16 +1,19 @@
 //! Tells an old copy of the store from one that was only moved, by the second folder's [acknowledgement](super::head).
 //!
-//! One that shows a loss stays until a commit begins, or the loss is mended. So it shows the same if the copy is put
-//! back once more, which erases the manifest's note.
+//! It goes on showing a loss until that is mended: a commit replaces it first by one that names no store, and then by
+//! one that is ahead of the copy. So it shows the same if the copy is put back once more, which erases the manifest's note.
 
 use super::appender::Appender;
 use super::error::{Result, damaged};
 use super::head::Head;
 use super::manifest::Manifest;
-use super::{ManifestCache, Store, View};
+use super::{ManifestCache, Store, View, files};
 use crate::platform::Disk;
 
 const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had acknowledged";
+/// An empty file, which a store gets once the second folder durably names it. If that folder later names another
+/// store, the other has run in between, and this one lacks what it acknowledged.
+const PAIRED: &str = "paired";
 
 impl Store {
     /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
@@ -30,24 +33,36 @@ impl Store {
         Ok(())
     }
 
-    /// Notes a loss if this is a copy, and the second folder knows of another store, or of a log that went on otherwise.
-    /// A store that is no copy has rightly taken the other's place.
+    /// Notes a loss if the second folder knows of another store, or if this is a copy and it knows of a log that went on
+    /// otherwise. A store that is new, or has just been provisioned, has rightly taken the other's place.
     pub(crate) fn notice_other_log(&self, view: &View, has_broken_seal: bool) -> Result<()> {
-        let Some(other) = *self.other_acknowledgement.lock() else { return Ok(()) };
-        if self.has_unmended_loss() {
-            return Ok(());
-        }
-        if (self.is_copy || has_broken_seal) && !other.fits(&*self.disk, &self.manifest.lock())? {
-            tracing::warn!("{OLD_COPY}, so it must catch up again");
-            return self.mark_lost_facts(view);
+        let other = *self.other_acknowledgement.lock();
+        if let Some(other) = other {
+            if self.has_unmended_loss() {
+                return Ok(());
+            }
+            let is_displaced = other.store != self.lineage().store && files::is_there(&*self.disk, PAIRED)?;
+            let is_copy = self.is_copy || has_broken_seal;
+            if is_displaced || (is_copy && !other.fits(&*self.disk, &self.manifest.lock())?) {
+                tracing::warn!("{OLD_COPY}, so it must catch up again");
+                return self.mark_lost_facts(view);
+            }
         }
         self.replace_other_acknowledgement();
         Ok(())
     }
 
+    /// Has the second folder name this store. If that fails, the next start or catching up tries again.
     pub(super) fn replace_other_acknowledgement(&self) {
-        if self.other_acknowledgement.lock().take().is_some() {
-            self.appender.lock().iter().for_each(Appender::acknowledge_in_second_folder);
+        let is_unpaired =
+            self.options.second_disk.is_some() && !files::is_there(&*self.disk, PAIRED).unwrap_or(true);
+        if (is_unpaired || self.other_acknowledgement.lock().is_some())
+            && self.appender.lock().as_mut().is_some_and(Appender::acknowledge_in_second_folder)
+        {
+            *self.other_acknowledgement.lock() = None;
+            if is_unpaired && let Err(error) = self.disk.create(PAIRED) {
+                tracing::debug!(%error, "could not note that the second folder names this store");
+            }
         }
     }
 }

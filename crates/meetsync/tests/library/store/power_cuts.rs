@@ -155,7 +155,7 @@ fn a_commit_and_its_maintenance_make_few_syncs() {
     let story = Story::new();
     let [revocation, mixed] = story.commits();
     for (facts, expected) in
-        [(vec![story.newcomer.enrollment()], [2, 2]), (revocation, [8, 8]), (mixed, [6, 6])]
+        [(vec![story.newcomer.enrollment()], [3, 3]), (revocation, [8, 8]), (mixed, [7, 7])]
     {
         let (device, disks) = story.found(0);
         let syncs = || disks.iter().map(|disk| disk.usage().syncs).sum::<u64>();

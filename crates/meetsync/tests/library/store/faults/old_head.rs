@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, Platform, Settings};
-use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::disk::{DiskFault, Image};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{FaultyDisk, Network};
 
@@ -70,9 +70,8 @@ fn a_loss_is_noticed_though_every_copy_of_the_head_is_old() {
     assert!(held == 3 || !is_caught_up, "it has not noticed");
 }
 
-#[test]
-#[should_panic(expected = "it has not noticed")] // Known issue: bug 85.
-fn so_is_one_though_the_second_folder_is_old_too() {
+/// `left` makes the second folder, of itself and its image from before the commit.
+fn assert_a_cut_log_is_noticed(left: fn(&FaultyDisk, Image) -> Image) {
     let net = Network::new();
     let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
     let (mut image, copy) = (tablet.store.image(), tablet.copy.image());
@@ -81,8 +80,19 @@ fn so_is_one_though_the_second_folder_is_old_too() {
     let log = tablet.log();
     image.insert(LOG.into(), log[..find(&log, &roster[0].signature().0)].to_vec());
     tablet.store.restore(image);
-    tablet.copy.restore(copy);
+    tablet.copy.restore(left(&tablet.copy, copy));
     assert!(!tablet.mended().device.status().unwrap().caught_up, "it has not noticed");
+}
+
+#[test]
+#[should_panic(expected = "it has not noticed")] // Known issue: bug 85.
+fn so_is_one_though_the_second_folder_is_old_too() {
+    assert_a_cut_log_is_noticed(|_, before| before);
+}
+
+#[test]
+fn so_is_one_after_a_power_cut() {
+    assert_a_cut_log_is_noticed(|disk, _| crate::support::tamper::contents(&*disk.durable()));
 }
 
 #[test]
@@ -214,4 +224,40 @@ fn a_repair_of_an_old_store_syncs_what_it_keeps_of_a_killed_commit() {
     assert_eq!(count_held(&tablet.device, &rosters), 20);
     tablet.store.restore(crate::support::tamper::contents(&*tablet.store.durable()));
     assert_eq!(count_held(&tablet.mended().device, &rosters), 20, "the power cut took some");
+}
+
+/// The first commit after the restore sets the second folder's acknowledgement back, and then fails.
+#[test]
+fn an_old_store_that_is_restored_again_after_a_failed_commit_still_shows_its_loss() {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let backup = tablet.store.image();
+    give(&tablet.device, &[net.roster(&net.teams[1][0], 1, &[])]);
+    for _ in 0..2 {
+        tablet.store.restore(backup.clone());
+        tablet = tablet.restart();
+        assert!(tablet.device.declare_current().is_err(), "it has forgotten its loss");
+        tablet.store.fail_writes_to(&[LOG]);
+        tablet.device.add_facts(&net.filler(1)).unwrap_err();
+        tablet.store.stop_failing();
+    }
+    tablet.device.declare_handed_in_again().unwrap();
+    tablet.device.declare_current().unwrap();
+    assert!(tablet.restart().device.status().unwrap().caught_up);
+}
+
+#[test]
+fn control_a_failed_commit_after_a_loss_is_mended_shows_no_new_loss() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let backup = tablet.store.image();
+    give(&tablet.device, &[net.roster(&net.teams[1][0], 1, &[])]);
+    tablet.store.restore(backup);
+    let tablet = tablet.restart();
+    tablet.device.declare_handed_in_again().unwrap();
+    tablet.device.declare_current().unwrap();
+    tablet.store.fail_writes_to(&[LOG]);
+    tablet.device.add_facts(&net.filler(1)).unwrap_err();
+    tablet.store.stop_failing();
+    assert!(tablet.restart().device.status().unwrap().caught_up);
 }
