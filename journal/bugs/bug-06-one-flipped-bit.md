@@ -1,6 +1,6 @@
 # Bug 6: one flipped bit destroyed the only copy of a fact
 
-Status: open (loss). `provision` gives up a sector that might return. No test shows it.
+Status: fixed
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -78,3 +78,9 @@ A second check agrees with three replaced tests. With one bit, the two of format
 **Fixed.** A compaction leaves the segment with such a sector on the disk, and the earlier ones, whose cards it needs. No manifest names them. When the sector can be read again a repair begins as before, and that reads every file of the log that it finds. The test is unmarked.
 
 **Cost:** on such a device, that compaction frees allowances and no disk. It even adds a copy of what stays. Any later repair brings the cut-off facts of those files back, until the next compaction. `provision` replaces the whole store, and still gives the sector up.
+
+## `provision` asks first
+
+**Fixed.** `Device::check_replaceable` fails while a sector is set aside. `meetsync provision` calls it before it reads the snapshot, and again after it has read the old store, and goes on only with `--abandon-sectors`. The library's and the bindings' `provision` fill only an empty folder, so an app deletes the store itself, and has the same call to make first.
+
+The tests are in `bad_sectors.rs` and `test_abandoning.py`. **Cost:** one more option for a device with a dead sector, and no refused answer.

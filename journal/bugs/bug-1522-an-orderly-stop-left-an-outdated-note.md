@@ -1,6 +1,6 @@
 # Bug 1522: an orderly stop left an outdated note at rest
 
-Status: open (wrong yes). On Android, a revocation that no disk took is gone after a kill, and the answers resume.
+Status: limit A. If both disks take no change, the memory that outlasts a process takes no write either, and the app is killed after it has heard a revocation, it answers again as before that. Nothing that the next process can read differs from after a kill at rest.
 
 A daemon with `never_restored` heard a revocation while every write, rename and removal failed, and refused with `revocation_declined`. Its disks were mended, and it was restarted at once, with SIGTERM, as an operator would.
 It then said that the key was trusted. The note from before the revocation was still there, since only maintenance tried again, every 10 s.
@@ -30,7 +30,7 @@ It costs one empty file for each user, and a meeting after such a clearing and a
 
 ## Android: tried, and rejected
 
-[The patch](bug-1522-never-resuming.patch) refuses in both histories: a platform with no such memory never resumes. The marked test then gets no yes. But the patch's own test gets it back after one meeting with the same witness, since the revocation was never acknowledged and is gone.
+A patch refuses in both histories: a platform with no such memory never resumes. The marked test then gets no yes. But the patch's own test gets it back after one meeting with the same witness, since the revocation was never acknowledged and is gone.
 
 It also fails three tests of [the claim](../../docs/promises.md#what-else-the-manual-claims) of release 0.2.0 that "a kill at rest stops no answer", on the platform that the claim was made for. [The lab's row for iOS](../decisions/resuming.md#the-share-of-refusals), which never resumes, has 5.12% of refusals within the hour, against 0.42%. So this case stays open.
 
@@ -38,3 +38,24 @@ It also fails three tests of [the claim](../../docs/promises.md#what-else-the-ma
 The fix for cleared memory holds on real daemons, and its test fails at `2d3048cc`.
 
 **A lead, not built.** As we recall it, Android 11 keeps 128 bytes of an app's beyond its death (`setProcessStateSummary`). They could hold the flag of expiry. That needs a callback into the app, and a phone to try it on.
+
+## A mark that Android keeps
+
+A platform with no memory beyond its process now never resumes, as in the patch. An app can give it some: a `ProcessMemory` (`platform/process_mark.rs`), which `clients/android/src/ExitRecordMemory.kt` builds on `setProcessStateSummary`. Each process writes one random mark there, and its notes' stamps cover that. The next process believes a note only under the mark of the latest exit record. If no disk lets the note go, the process writes a new mark.
+
+The first design handed one mark from process to process. An independent check pointed out that the last process's record may be late, and its predecessor's would then do in its stead. The tests are in `seals/process_memory.rs`.
+
+**What Android's documents say.** We read the reference of `ActivityManager` as Microsoft republishes it for its bindings, since the search gave only the top of Google's page, and `AppExitInfoTracker.java` of the open-source project.
+
+| | |
+| --- | --- |
+| confirmed | The call exists from API 30, takes 128 bytes, and a later process reads them from the record of this one's death. The system keeps them in its own memory, and not on the app's disk |
+| against us | The reference says that it is meant only for analysing an app's health, and that excessive calls may be throttled with an exception. So we call it once in a process, and once more in an outage |
+| against us | The source files a record on a background thread, and sorts records by the time of day. So the latest may be missing or misplaced. That costs a meeting, and gives a yes only if the last process could change no file in all its life |
+| not confirmed | How many calls are too many. That a write counts once the system has decided to kill the process. That makers' systems keep these records. **Nothing was run on Android, and the Kotlin class was not compiled against it** |
+
+So it is no guarantee, and the design needs none for a missing, foreign or unwritten mark: each costs a meeting.
+
+**What is left.** The write of the new mark can fail too, as the flag in `/dev/shm` can. Then nothing that the next process can read has changed, and the only other choice is that no kill at rest resumes. The marked test stages that, and stays.
+
+**Cost.** On Android 10, and in an app that does not call `useProcessMemory`, each kill costs a meeting: [the lab](../decisions/resuming.md#the-share-of-refusals) had 5.1% of refusals within the hour for a phone that never resumes, against 0.4%. So does a process that Android starts for something else in between. That was not measured.

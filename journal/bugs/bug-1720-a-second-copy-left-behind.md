@@ -1,6 +1,6 @@
 # Bug 1720: the second copy is left behind, and the store is old or lost
 
-Status: open (loss). After a change of `never_restored`, a new path for the device's folder and the loss of the store, a former second folder that is out of reach is missed on a phone, or if release 0.2.0 left a copy in the new place.
+Status: fixed
 
 **Found by:** [an independent check](../checks/check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. **Partly fixed.**
 
@@ -60,3 +60,17 @@ Fixed. Except on Android and iOS, a device whose folder has a new path now waits
 **Cost.** A device's folder that is restored under another path, with another `never_restored` and without its second folder, starts only once the files that the refusal names are deleted.
 
 **What is left.** On a phone the two histories above hold. No test shows that, since none is built for one. And after a rename, a copy in the new folder is believed if it has no `last-path`, which may be one of an earlier stay under release 0.2.0. To demand matching seals there was tried, and stopped a device whose two folders had been moved together.
+
+## Only a person gives a folder up
+
+A start now fails whenever the folder that last had the copy is missing, on every system. A copy in the new place stands in for it only if its `last-path` names that folder. One without that file, from release 0.2.0, must lie to the device's folder as the missing one did, or have seals which show that the store last ran with it. The seals alone were tried again, and again stopped an app whose container had moved. That also holds for a pointer with no bar, as release 0.2.0 leaves it, which used to be believed to be old.
+
+The phones' exception existed because nobody can delete a file for an app. So the word is now a call: `Platform::abandon_former_folder`, `meetsync abandon-folder`, and `abandon_former_folder` in the bindings, whose error is `FormerFolder`. It makes the same move as a start, so it takes all that can be read. It then removes the new folder's seal, so that a copy which may lack revocations speaks for no lost store. A fault of the new folder is never abandoned. After that word, with the store lost too, every copy is gone, which is bug 69.
+
+The marked test expected the revocation to be found while its only copy was out of reach, which no program can do. It now mounts the folder when it is told to, like its neighbours, and fails without the fix. More are in `test_abandoning.py`, `seals/moving.rs` and the bindings' `test_folders.py`.
+
+**Cost.** Nothing for a device without `never_restored`, which is how phones run by default, nor for one whose second folder is cleared in place, or moves along with its container. These do not start until a person speaks, and carry no revocations meanwhile:
+
+- an app with a second folder outside its device's folder, that is restored under a new path without it;
+- a device of release 0.2.0 whose second folder alone has a new path at the upgrade, if it was copied there or the device was waiting for a second word;
+- a device's folder that is restored from nothing, with a config that names a later folder than its pointer does, after the former was deleted.

@@ -1,6 +1,6 @@
 # Bug 4300: a mistaken config moved the second copy, and a restore then forgot a revocation
 
-Status: open (loss). After a change of `never_restored`, a former folder that took no write still vouches if a restore brings the setting back.
+Status: limit C. If a person abandons a former second folder that takes no write, and an image of the device from before that is then restored beside it, that folder vouches for the old store. Every byte that the device can find is then as at a plain boot before the move.
 
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 
@@ -31,3 +31,11 @@ The seal stays if the former folder takes no write; the start then warns. Let th
 A setting that is really removed moves the copy into the device's folder, and a restore of all that can then lose what came later, as on any device without the setting.
 
 The marked test of the folder that takes no write is `test_nor_does_one_that_took_no_write`. It writes the seal back, which leaves the same bytes.
+
+## Only a person leaves such a card
+
+A start that cannot blank the former folder's seal now fails, where it warned. The revocations have been read by then. The cures are to mend the card, to put the setting back, or [`meetsync abandon-folder`](bug-1720-a-second-copy-left-behind.md#only-a-person-gives-a-folder-up), which says never to use the card again. A folder that is retired already needs no write. `test_abandoning.py` stages it with a read-only mount.
+
+**What is left is forced.** In one history the card is abandoned, a revocation comes, the disk is put back to an image and the card works again. In the other the device has only booted. No write reached the card, so the files are equal, and the second must answer. The marked test stays.
+
+**Cost.** Leaving a read-only card takes one more command, and until then the device does not start.

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use meetsync::fact::SignError;
-use meetsync::platform::Process;
+use meetsync::platform::{FormerFolderError, Process};
 use meetsync::ticket::TicketError;
 use meetsync::{AccessError, CallerError, ConsentRefusal, Denial, DiskError, Error, Staleness, Standing};
 
@@ -31,6 +31,10 @@ pub enum MeetsyncError {
     /// The operating system failed to give a file, a thread or randomness.
     #[error("{reason}")]
     Platform { reason: String },
+    /// The folder that `never_restored` last named is missing or fails, and may have revocations that the store lacks. If
+    /// it cannot be brought back, ask a person, and call `abandon_former_folder`.
+    #[error("{reason}")]
+    FormerFolder { reason: String },
     /// The folder holds a store in a format that this release does not read. Nothing in it was changed.
     #[error("{reason}")]
     StoreFormat { format: u32, reason: String },
@@ -79,6 +83,8 @@ impl MeetsyncError {
             let usual = || format!("the folder {folder} is in use; {advice}");
             // The library gives a reason of its own if it is another folder that is in use.
             Self::InUse { reason: error.get_ref().map_or_else(usual, ToString::to_string) }
+        } else if FormerFolderError::is_cause_of(error) {
+            Self::FormerFolder { reason: format!("{error}. `abandon_former_folder` gives that folder up") }
         } else {
             Self::Platform { reason: format!("cannot use the folder {folder}: {error}; check the path") }
         }

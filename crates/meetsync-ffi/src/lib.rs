@@ -14,8 +14,8 @@ mod tickets;
 mod types;
 
 pub use device::{
-    Broadcast, Device, EncodedFacts, HandoverStatus, Owner, Progress, provision, read_credentials,
-    release_inherited_folders,
+    Broadcast, Device, EncodedFacts, HandoverStatus, Owner, ProcessMemory, Progress, abandon_former_folder,
+    provision, read_credentials, release_inherited_folders, use_process_memory,
 };
 pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;

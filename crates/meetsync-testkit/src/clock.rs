@@ -53,4 +53,9 @@ impl Clock for VirtualClock {
     fn boot(&self) -> Option<Vec<u8>> {
         Some(Vec::new())
     }
+
+    /// It stands for a memory that can be read and takes no write, so that the disks alone must void a note at rest.
+    fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
+        false
+    }
 }

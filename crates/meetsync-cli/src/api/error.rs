@@ -100,6 +100,7 @@ impl From<Error> for ApiError {
                 | CallerError::OwnScopeNotKept(_)
                 | CallerError::UnfitSponsor(_)
                 | CallerError::RootCannotMove
+                | CallerError::UnreadableSector
                 | CallerError::ScopeNeeded,
             ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {

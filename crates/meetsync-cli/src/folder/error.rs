@@ -1,6 +1,8 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use meetsync::platform::FormerFolderError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {
     #[error("there is no device in {0}; make one with `meetsync found` or `meetsync join`, or give --dir")]
@@ -48,6 +50,8 @@ pub enum FolderError {
     ForeignSnapshot(PathBuf),
     #[error("{0} has a mistake; correct the line, or delete it\n{1}")]
     BadNames(PathBuf, #[source] Box<toml::de::Error>),
+    #[error("{0}. `meetsync abandon-folder` gives that folder up")]
+    FormerFolder(#[source] io::Error),
     #[error("cannot use {path}: {error}; {remedy}", path = .0.display(), error = .1, remedy = remedy(.1))]
     Io(PathBuf, #[source] io::Error),
     #[error(transparent)]
@@ -81,6 +85,9 @@ pub trait AtPath<T> {
 
 impl<T> AtPath<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T, FolderError> {
-        self.map_err(|error| FolderError::Io(path.to_owned(), error))
+        self.map_err(|error| match FormerFolderError::is_cause_of(&error) {
+            true => FolderError::FormerFolder(error),
+            false => FolderError::Io(path.to_owned(), error),
+        })
     }
 }

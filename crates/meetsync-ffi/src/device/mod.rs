@@ -5,17 +5,17 @@ mod asking;
 mod browsing;
 mod credentials;
 mod datagrams;
+mod folders;
 mod handover;
 mod provision;
 mod second_sponsor;
 pub(crate) mod signing;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Charter, FactId, Key, MembersSecret};
-use meetsync::{CallerError, DiskError, Identity, Platform, Side};
+use meetsync::{CallerError, DiskError, Identity, Side};
 use parking_lot::Mutex;
 
 use crate::background::Background;
@@ -25,6 +25,8 @@ use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subs
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
 pub use datagrams::Broadcast;
+use folders::platform;
+pub use folders::{ProcessMemory, abandon_former_folder, use_process_memory};
 pub use handover::HandoverStatus;
 pub use provision::{Progress, provision};
 pub use second_sponsor::Owner;
@@ -219,16 +221,4 @@ impl Device {
 #[uniffi::export]
 pub fn release_inherited_folders() {
     meetsync::platform::release_inherited_folders();
-}
-
-fn platform(folder: &str, settings: &Option<Settings>) -> Result<Platform> {
-    // A phone's system restores files, which the seals notice, and never an image.
-    let is_never_restored = cfg!(any(target_os = "android", target_os = "ios"));
-    let store = Path::new(folder);
-    let platform = match settings.as_ref().and_then(|settings| settings.never_restored.as_deref()) {
-        None => Platform::system(store).map(|platform| Platform { is_never_restored, ..platform }),
-        Some("") => Platform::system(store),
-        Some(place) => Platform::with_never_restored(store, Path::new(place)),
-    };
-    platform.map_err(|error| MeetsyncError::in_folder(folder, &error))
 }

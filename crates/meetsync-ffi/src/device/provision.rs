@@ -72,6 +72,12 @@ impl Device {
         Ok(self.inner()?.declare_handed_in_again()?)
     }
 
+    /// Call it before deleting the folder, as for a `provision`. It throws while a sector of the store is unreadable,
+    /// which may come back with the only copy of a revocation. Delete the folder then only on a person's word.
+    pub fn check_replaceable(&self) -> Result<()> {
+        Ok(self.inner()?.check_replaceable()?)
+    }
+
     /// Drops the facts that are cut off, but no revocation, and says how many. It is the cure for `NoRoom` once the
     /// thieves that filled a subtree are revoked. It needs room for a second copy of what stays. If it drops any,
     /// meetings are cut, cursors are void, and the device is stale until its next meeting.

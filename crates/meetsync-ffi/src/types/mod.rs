@@ -70,7 +70,7 @@ pub struct Settings {
     #[uniffi(default = None)]
     pub verify_threads: Option<u8>,
     /// A folder for the second copy of the revocations that no backup or image brings back. A killed app then goes on
-    /// answering, and a boot costs one meeting. On Android and iOS it is the one beside the store, unless this is empty.
+    /// answering, and a boot costs one meeting. On Android it is the one beside the store, unless this is empty.
     #[uniffi(default = None)]
     pub never_restored: Option<String>,
     /// Up to 8 scopes to keep, beside all admins and devices. They can be widened later, up to `""` for everything, but

@@ -49,6 +49,11 @@ impl Clock for DeviceClock {
     fn boot(&self) -> Option<Vec<u8>> {
         Some(self.number.to_le_bytes().into())
     }
+
+    /// It stands for a memory that can be read and takes no write, so that the disks alone must void a note at rest.
+    fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
+        false
+    }
 }
 
 /// Remembers what it gave last, so that a liar can use its own device's keys.

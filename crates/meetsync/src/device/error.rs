@@ -43,6 +43,11 @@ pub enum CallerError {
     /// A new store or a snapshot needs an empty disk.
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
+    /// The store was to be replaced while a sector of its log is unreadable.
+    #[error(
+        "a sector of the store cannot be read, and may hold the only copy of a revocation, which comes back if the sector does; keep this store and meet a peer, or abandon the sector if it is dead for good"
+    )]
+    UnreadableSector,
     /// The store keeps these scopes, and [`Settings::keep`](crate::Settings::keep) leaves some of that out.
     #[error(
         "`keep` cannot be narrowed, since facts that only this device holds would be stranded; remove the setting, or have it include {:?}. To shrink a device, finish a meeting with a whole one, and then join afresh in a new folder",

@@ -22,6 +22,26 @@ pub(crate) struct FormerPlace {
     pub volume: Option<Volume>,
     /// False if the device's folder has been copied or renamed since, perhaps to a machine that never had that folder.
     pub is_expected: bool,
+    /// If so, where it would be had it come along, as in an app's container.
+    pub carried_to: Option<PathBuf>,
+}
+
+/// Why a device does not start: the folder that last had its second copy of the revocations is missing, cannot be read, or
+/// cannot be marked as out of use. It comes inside an [`io::Error`]. If that folder cannot be mended, a person may
+/// [abandon](super::Platform::abandon_former_folder) it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct FormerFolderError(String);
+
+impl FormerFolderError {
+    pub(crate) fn because(why: String) -> io::Error {
+        io::Error::other(Self(why))
+    }
+
+    /// Whether `error` is one of these.
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
 }
 
 pub(crate) struct Pointer {
@@ -104,7 +124,14 @@ impl Pointer {
             folder: resolved(&folder),
             volume: Volume::marked_in(place),
             is_expected: own.is_some(),
+            carried_to: own.is_none().then(|| self.carried_along(written_as, place)).flatten(),
         }
+    }
+
+    /// The path that lies to this pointer as `place` did to the one that was `written_as`.
+    fn carried_along(&self, written_as: &Path, place: &Path) -> Option<PathBuf> {
+        let mut above = written_as.ancestors().zip(self.path.ancestors());
+        above.find_map(|(then, now)| Some(resolved(&now.join(place.strip_prefix(then).ok()?))))
     }
 
     fn text(&self, place: &Path) -> Vec<u8> {

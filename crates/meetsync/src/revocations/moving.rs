@@ -2,6 +2,8 @@
 //!
 //! A former folder may hold revocations that the store has lost since the last start. Each proves itself, so all copies are
 //! united, and only then does the [`Pointer`] move. A start that fails or is killed before that does it all again.
+//!
+//! A former folder that is missing, cannot be read or cannot be retired stops the start, until a person abandons it.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -13,21 +15,39 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::{CopyFile, HomeFile, Seal};
-use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved};
+use crate::platform::{
+    Disk, Folder, FormerFolderError, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved,
+};
 use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
 
 /// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files there, in any release.
-const WITHOUT_REVOCATIONS: [&str; 8] =
-    [SEAL, MOVING, LAST_PATH, "acknowledged", "at-rest", "awaited", "dropped-keys", "given-up"];
+const WITHOUT_REVOCATIONS: [&str; 10] = [
+    SEAL,
+    MOVING,
+    LAST_PATH,
+    ACKNOWLEDGEMENT,
+    "at-rest",
+    "room-for-note",
+    "awaited",
+    "dropped-keys",
+    "gap",
+    "given-up",
+];
+const ACKNOWLEDGEMENT: &str = "acknowledged";
 const MOVING: &str = "moving";
 /// The path under which a folder was last in use. It shows that the host has moved the folder itself. The paths from which
 /// it was moved before follow, each after a zero byte.
 const LAST_PATH: &str = "last-path";
-/// An app that is restored on a new phone has a new path and no second folder, and nobody can delete a file for it.
-const IS_PHONE: bool = cfg!(any(target_os = "android", target_os = "ios"));
 const MEND: &str = "Mend that, or put never_restored back if you have changed it";
+
+/// What a move does if a former folder is missing, cannot be read or cannot be retired.
+#[derive(Clone, Copy, PartialEq)]
+enum IfAmiss {
+    Refuse,
+    Abandon,
+}
 
 impl Platform {
     /// The operating system's platform, with the store in `folder`. The folder is created if need be, and
@@ -36,7 +56,7 @@ impl Platform {
     /// The second disk is a folder beside it, with `.revocations` added to its name.
     pub fn system(folder: &Path) -> io::Result<Self> {
         let (disk, pointer) = (Arc::new(Folder::lock(folder)?), Pointer::of(folder)?);
-        let second = follow(&*disk, &pointer, &pointer.default, SecondFolder::lock)?;
+        let second = follow(&*disk, &pointer, &pointer.default, IfAmiss::Refuse, SecondFolder::lock)?;
         Ok(Self { second_disk: Some(second), ..Self::on(disk) })
     }
 
@@ -45,10 +65,24 @@ impl Platform {
     /// start names another folder, or none. If it cannot follow, that start fails.
     pub fn with_never_restored(folder: &Path, never_restored: &Path) -> io::Result<Self> {
         let disk = Arc::new(Folder::lock(folder)?);
-        let second = follow(&*disk, &Pointer::of(folder)?, never_restored, |place| {
+        let second = follow(&*disk, &Pointer::of(folder)?, never_restored, IfAmiss::Refuse, |place| {
             lock_never_restored(folder, place)
         })?;
         Ok(Self { second_disk: Some(second), is_never_restored: true, ..Self::on(disk) })
+    }
+
+    /// Takes a person's word that the second copy's former folder is gone for good, which ends a [`FormerFolderError`].
+    /// It moves all that can be read to `never_restored`, or else beside the store, and deletes nothing there.
+    ///
+    /// **Revocations that only that folder has are forgotten.** Never open the device with it again: it would vouch for an
+    /// image of the store from before the move.
+    pub fn abandon_former_folder(folder: &Path, never_restored: Option<&Path>) -> io::Result<()> {
+        let (disk, pointer) = (Folder::lock(folder)?, Pointer::of(folder)?);
+        let lock = |place: &Path| match never_restored {
+            Some(_) => lock_never_restored(folder, place),
+            None => SecondFolder::lock(place),
+        };
+        follow(&disk, &pointer, never_restored.unwrap_or(&pointer.default), IfAmiss::Abandon, lock).map(drop)
     }
 
     /// The `never_restored` with which the store in `folder` was last opened. It is for a host that cannot read its own
@@ -85,12 +119,15 @@ fn follow(
     store: &dyn Disk,
     pointer: &Pointer,
     place: &Path,
+    if_amiss: IfAmiss,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
     let (barred, pointed) = (pointer.read_bar()?, pointer.read()?);
     // A device's folder that is restored from nothing has only the pointer.
-    if let Some(former) = barred.as_ref().or(pointed.as_ref()) {
-        require_volume(former, pointer, place)?;
+    let mounted =
+        barred.as_ref().or(pointed.as_ref()).map_or(Ok(()), |it| require_volume(it, pointer, place));
+    if if_amiss == IfAmiss::Refuse {
+        mounted?;
     }
     // Either may be the later one: a restore puts the pointer back, and release 0.2.0 moves nothing else.
     let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
@@ -98,15 +135,27 @@ fn follow(
         for former in barred.iter().chain(&pointed).dedup().filter(|former| former.folder != place) {
             // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
             let has_come_here = || match &paths_to_match(place, former)?[..] {
-                _ if barred.as_ref() != Some(former) => Ok(true),
-                // Release 0.2.0 leaves none.
-                [] if !former.is_expected => Ok(true),
-                [] => Ok(pointed.as_ref().is_some_and(|it| it.folder == place)
-                    && Seal::are_of_one_run(store, &**second)),
+                _ if barred.as_ref().is_some_and(|bar| bar != former) => Ok(true),
+                // Release 0.2.0 leaves none, and writes only the pointer.
+                [] if former.is_expected
+                    && barred.is_some()
+                    && pointed.as_ref().is_none_or(|it| it.folder != place) =>
+                {
+                    Ok(false)
+                }
+                [] => {
+                    Ok(former.carried_to.as_deref() == Some(place) || Seal::are_of_one_run(store, &**second))
+                }
                 paths => Ok(paths.iter().any(|path| resolved(path) == former.folder)),
             };
-            has_taken |= take_named(store, former, has_come_here, pointer, second, place)
-                .map_err(|error| refusal(&former.folder, place, pointer, &error))?;
+            has_taken |= match take_named(store, former, has_come_here, pointer, second, place) {
+                Err(error) if if_amiss == IfAmiss::Abandon && FormerFolderError::is_cause_of(&error) => {
+                    // The copy here may lack revocations, so its seal must not speak for a store that is lost.
+                    remove_if_there(&**second, SEAL).map_err(io::Error::other)?;
+                    second.sync_names().map(|()| true)
+                }
+                taken => taken,
+            }?;
         }
         Ok(has_taken)
     };
@@ -114,8 +163,8 @@ fn follow(
     let second: Arc<dyn Disk> = Arc::new(lock(place)?);
     let (place, default) = (resolved(place), resolved(&pointer.default));
     let mut has_taken = take_both(&second, &place)?;
-    let here =
-        Some(FormerPlace { folder: place.clone(), volume: pointer.volume_of(&place), is_expected: true });
+    let volume = pointer.volume_of(&place);
+    let here = Some(FormerPlace { folder: place.clone(), volume, is_expected: true, carried_to: None });
     let noted = if place == default {
         if pointed.is_some() { pointer.remove() } else { Ok(()) }
     } else {
@@ -176,7 +225,7 @@ fn require_volume(former: &FormerPlace, pointer: &Pointer, place: &Path) -> io::
     {
         return Ok(());
     }
-    Err(io::Error::other(format!("the second copy was in {}: {}", folder.display(), not_there(pointer))))
+    Err(not_there(folder, pointer))
 }
 
 fn is_behind_bar(pointer: &Pointer, place: &Path) -> bool {
@@ -210,16 +259,18 @@ fn refusal(former: &Path, place: &Path, pointer: &Pointer, error: &dyn std::fmt:
             "could not move the second copy from {from} to {to}: {error}. {MEND}"
         ));
     };
-    let last_resort = if former == resolved(&pointer.default) {
-        format!("rename {}", pointer.default.display())
-    } else {
-        format!("delete {}", pointer.files())
+    let why = |last_resort| {
+        format!(
+            "could not read {}, which may have revocations that the store has lost: {error}. {MEND}. If it is past \
+             mending, {last_resort} to start without it",
+            path.display()
+        )
     };
-    io::Error::other(format!(
-        "could not read {}, which may have revocations that the store has lost: {error}. {MEND}. If it is past \
-         mending, {last_resort} to start without it",
-        path.display()
-    ))
+    if former == resolved(&pointer.default) {
+        io::Error::other(why(format!("rename {}", pointer.default.display())))
+    } else {
+        FormerFolderError::because(why(format!("delete {}", pointer.files())))
+    }
 }
 
 fn unreadable(folder: &Path) -> Option<(PathBuf, io::Error)> {
@@ -240,23 +291,26 @@ fn take_named(
     pointer: &Pointer,
     second: &Arc<dyn Disk>,
     place: &Path,
-) -> Result<bool> {
+) -> io::Result<bool> {
+    let failed = |error: &dyn std::fmt::Display| refusal(&former.folder, place, pointer, error);
     let names = match files_in(&former.folder) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied && !former.is_expected => Vec::new(),
-        names => names?,
+        names => names.map_err(|error| failed(&error))?,
     };
-    if names.is_empty()
-        && (former.is_expected || !IS_PHONE)
-        && (files_in(place)?.is_empty() || !has_come_here()?)
-    {
-        return Err(not_there(pointer).into());
+    let is_here = || Ok::<_, io::Error>(!files_in(place)?.is_empty() && has_come_here()?);
+    if names.is_empty() && !is_here().map_err(|error| failed(&error))? {
+        return Err(not_there(&former.folder, pointer));
     }
-    let has_taken = take_files(store, &former.folder, &names, true, second, place)?;
-    // A card that takes no more writes is a reason to move, so it must not stop that.
+    let taken = take_files(store, &former.folder, &names, true, second, place);
+    let has_taken = taken.map_err(|error| failed(&error))?;
     if (former.is_expected || has_taken)
         && let Err(error) = retire(&former.folder)
     {
-        tracing::warn!(%error, folder = %former.folder.display(), "could not retire the former folder of the second copy; never start this device with it again");
+        return Err(FormerFolderError::because(format!(
+            "the second copy has been read from {}, but that folder cannot be marked as out of use: {error}. After a \
+             restore it would vouch for an old store. {MEND}",
+            former.folder.display()
+        )));
     }
     Ok(has_taken)
 }
@@ -271,19 +325,28 @@ fn retire(former: &Path) -> io::Result<()> {
     };
     let cut_if_own = |name, len| match cut(name, len) {
         // Another device that has the folder open has put its own files there.
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock) => Ok(()),
+        Err(error) if error.kind() == ErrorKind::WouldBlock || is_absence(&error) => Ok(()),
         done => done,
     };
-    cut_if_own(SEAL, 0)?;
+    if !is_retired(former) {
+        cut_if_own(SEAL, 0)?;
+    }
     match &paths_of(former)?[..] {
         [last, _, ..] => cut_if_own(LAST_PATH, last.as_os_str().len() as u64),
         _ => Ok(()),
     }
 }
 
-fn not_there(pointer: &Pointer) -> io::Error {
-    let files = pointer.files();
-    io::Error::other(format!("it is not there. Mount its volume, or delete {files} if it is gone for good"))
+fn is_retired(folder: &Path) -> bool {
+    fs::metadata(folder.join(SEAL)).is_ok_and(|seal| seal.len() == 0)
+}
+
+fn not_there(former: &Path, pointer: &Pointer) -> io::Error {
+    FormerFolderError::because(format!(
+        "the second copy was in {}: it is not there. Mount its volume, or delete {} if it is gone for good",
+        former.display(),
+        pointer.files()
+    ))
 }
 
 /// Those under which `former` may name `folder`. Only a backup from before the device was moved names an earlier one.
@@ -298,9 +361,7 @@ fn paths_to_match(folder: &Path, former: &FormerPlace) -> io::Result<Vec<PathBuf
 /// The latest first.
 fn paths_of(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read(folder.join(LAST_PATH)) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            Ok(Vec::new())
-        }
+        Err(error) if is_absence(&error) => Ok(Vec::new()),
         bytes => Ok(bytes?.split(|byte| *byte == 0).map(|path| OsStr::from_bytes(path).into()).collect()),
     }
 }
@@ -312,12 +373,15 @@ fn files_in(folder: &Path) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-fn list(folder: &Path) -> io::Result<Vec<String>> {
+/// A damaged pointer can hold any bytes in place of a path.
+fn is_absence(error: &io::Error) -> bool {
     use ErrorKind::{InvalidFilename, InvalidInput, NotADirectory, NotFound};
+    matches!(error.kind(), NotFound | NotADirectory | InvalidInput | InvalidFilename)
+}
+
+fn list(folder: &Path) -> io::Result<Vec<String>> {
     match fs::read_dir(folder) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidInput | InvalidFilename) => {
-            Ok(Vec::new())
-        }
+        Err(error) if is_absence(&error) => Ok(Vec::new()),
         entries => entries?.filter_map_ok(|entry| entry.file_name().into_string().ok()).try_collect(),
     }
 }
@@ -333,6 +397,10 @@ fn take_files(
     second: &Arc<dyn Disk>,
     place: &Path,
 ) -> Result<bool> {
+    if has_moved && !names.is_empty() && is_retired(place) && !is_retired(former) {
+        // It went along when the copy left this folder, and may name a store that has been replaced since.
+        remove_if_there(&**second, ACKNOWLEDGEMENT)?;
+    }
     let present = second.list()?;
     let take = |name: &String| -> Result<()> {
         // One from an earlier stay must not vouch for these files.

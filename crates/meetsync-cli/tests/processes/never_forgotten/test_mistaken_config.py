@@ -72,6 +72,7 @@ class MistakenConfig(ProcessTest):
 
     @known_issue(4300, "the thief is trusted")
     def test_nor_does_one_that_took_no_write(self) -> None:
+        """These are the files after `abandon-folder`, and a restore that brings the abandoned card back into use."""
         self.restore_after("find_peers = false\n")
         (self.home / "card/seal").write_bytes(self.seal)
         self.assert_the_thief_gets_no_yes()

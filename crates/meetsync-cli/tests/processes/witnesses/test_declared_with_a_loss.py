@@ -4,7 +4,6 @@ import shutil
 import unittest
 import zlib
 
-from known_issues import known_issue
 from test_lost_removals import LostRemoval
 
 
@@ -75,7 +74,6 @@ class DeclaredWithALoss(LostRemoval):
         self.restore(backup)
         self.assert_it_becomes_no_witness()
 
-    @known_issue(5502, "caught_up")
     def test_it_is_renamed_and_comes_back_after_another_store(self) -> None:
         store = self.alma.dir / "store"
         aside = store.rename(self.home / "aside")
@@ -85,7 +83,6 @@ class DeclaredWithALoss(LostRemoval):
         aside.rename(store)
         self.assert_it_becomes_no_witness()
 
-    @known_issue(5503, "has lost facts")
     def test_a_moved_store_returns_to_a_card_from_before_a_provisioning(self) -> None:
         config = self.alma.dir / "config.toml"
         for card in "first", "second":

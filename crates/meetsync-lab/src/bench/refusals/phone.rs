@@ -17,7 +17,7 @@ pub enum System {
     Plain,
     /// With it, but an app cannot tell one boot from another
     Ios,
-    /// With it
+    /// With it, and with memory that outlasts a process
     Android,
 }
 
@@ -47,6 +47,11 @@ impl Clock for Booted {
 
     fn boot(&self) -> Option<Vec<u8>> {
         (self.system != System::Ios).then(|| self.at.as_nanos().to_le_bytes().into())
+    }
+
+    /// No disk fails here, so no note at rest has to be made void by other means.
+    fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
+        false
     }
 }
 

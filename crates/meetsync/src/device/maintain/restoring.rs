@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::device::meet::datagram;
-use crate::device::{Device, Error};
+use crate::device::{CallerError, Device, Error};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Refusal};
 use crate::revocations::{HomeRecord, Origin};
@@ -20,6 +20,13 @@ impl Device {
                 || self.owed_writes_at().is_some()
                 || ledger.lacks_own_chain()
                 || ledger.migration_due_at().is_some())
+    }
+
+    /// Fails with [`CallerError::UnreadableSector`] while a sector of the log is set aside. Its facts come back if it can
+    /// ever be read again, but not once the store has been deleted or replaced. So do that only on a person's word.
+    pub fn check_replaceable(&self) -> Result<(), Error> {
+        self.check_process()?;
+        if self.store().has_sectors_aside() { Err(CallerError::UnreadableSector.into()) } else { Ok(()) }
     }
 
     /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost

@@ -57,7 +57,11 @@ impl Device {
     /// To be called once the store has been given all that the second copy and the home hold.
     pub(in crate::device) fn resume(&self, left: LeftNote) {
         let Ok(view) = self.store().view() else { return };
-        if self.stamp(&left.seals).ok().flatten() == Some(left.stamp)
+        let boots = [self.clock().boot(), self.clock().boot_of_last_process()];
+        if boots
+            .into_iter()
+            .flatten()
+            .any(|boot| self.stamp(&left.seals, boot).ok().flatten() == Some(left.stamp))
             && !self.clock().may_have_expired(&left.stamp)
             && self.make_room_for_agreements().is_ok()
         {
@@ -80,7 +84,12 @@ impl Device {
         let Some(note) = &self.0.ledger.note else { return };
         let Some(rest) = note.rest() else { return };
         // The stamp is taken first, so that a repair in between makes it void.
-        let stamp = self.0.ledger.seals().identities().and_then(|seals| self.stamp(&seals).ok()?);
+        let stamp = self
+            .0
+            .ledger
+            .seals()
+            .identities()
+            .and_then(|seals| self.stamp(&seals, self.clock().boot()?).ok()?);
         let Some((stamp, Ok(bytes))) = stamp.map(|stamp| (stamp, self.agreements_to_note())) else {
             return self.0.ledger.remove_note();
         };
@@ -90,7 +99,7 @@ impl Device {
     }
 
     /// `None` while the device waits for a second word, which it tracks by all its agreements.
-    fn stamp(&self, seals: &[Vec<u8>; 2]) -> Result<Option<Stamp>, Error> {
+    fn stamp(&self, seals: &[Vec<u8>; 2], boot: Vec<u8>) -> Result<Option<Stamp>, Error> {
         let (ledger, trust) = (&self.0.ledger, self.trust()?);
         if !(ledger.seals().is_vouched_for() && self.store().is_confirmed()) {
             return Ok(None);
@@ -99,7 +108,7 @@ impl Device {
         let log = self.store().checkpoint(view, view.durable_end(), 0)?;
         let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
-        let boot = (self.clock().boot(), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
+        let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
         let lacking = (ledger.doubts().to_bytes(), ledger.all_awaited());
         let all = packed(&(self.key(), boot, seals, facts, lacking));
         Ok(Some(blake3::derive_key(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Clock, Disk};
-use meetsync::{Device, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, maintain, settings};
@@ -45,6 +45,17 @@ fn it_costs_only_its_own_facts_and_a_peer_brings_those_back() {
     assert!(tablet.device.audit(&mut |_, _| {}).unwrap().is_sound());
     tablet.device.snapshot(&FaultyDisk::default()).unwrap();
     assert!(tablet.log() == log, "the sector was written");
+}
+
+#[test]
+fn its_store_may_not_be_replaced_until_it_is_back() {
+    let net = Network::new();
+    let (tablet, _) = with_bad_sector(&net);
+    run_for(&tablet, 20);
+    let tablet = tablet.restart();
+    assert!(matches!(tablet.device.check_replaceable(), Err(Error::Caller(CallerError::UnreadableSector))));
+    tablet.store.stop_failing();
+    tablet.mended().device.check_replaceable().unwrap();
 }
 
 #[test]

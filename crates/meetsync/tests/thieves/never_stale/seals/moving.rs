@@ -2,6 +2,7 @@
 
 use std::{fs, io};
 
+use meetsync::platform::FormerFolderError;
 use meetsync::{Device, Platform};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, maintain, settings};
@@ -205,4 +206,51 @@ fn a_pointer_counts_without_the_bar() {
         assert!(remembers(&net, &home, place));
         assert_eq!(home.path(DEFAULT).is_dir(), place.is_empty());
     }
+}
+
+/// An app's container gets a new path at an update, and the system may clear a folder that is in no backup.
+#[test]
+fn a_device_starts_unasked_after_its_second_folder_was_cleared_in_place() {
+    let net = Network::new();
+    for (place, device_folder) in [("a", "home"), ("home/a", "home"), ("home/a", "updated"), ("", "updated")]
+    {
+        let home = informed(&net, &[place]);
+        home.remove(if place.is_empty() { DEFAULT } else { place });
+        fs::rename(home.path("home"), home.path(device_folder)).unwrap();
+        let store = home.path(device_folder).join("store");
+        let platform = match place {
+            "" => Platform::system(&store),
+            place => Platform::with_never_restored(&store, &home.path(&place.replace("home", device_folder))),
+        };
+        let device = Device::open(platform.unwrap(), net.teams[0][4].identity(), settings()).unwrap();
+        assert!(is_revoked(&device, &net.teams[2][0]), "{place} in {device_folder}");
+    }
+}
+
+/// Release 0.2.0 writes no bar and no path, and leaves the seal of a folder that the copy has left.
+#[test]
+fn a_copy_of_an_earlier_stay_stands_in_for_a_missing_folder_only_on_a_persons_word() {
+    let net = Network::new();
+    let home = informed(&net, &["b", "a"]);
+    ["b/last-path", DEFAULT].iter().for_each(|file| fs::remove_file(home.path(file)).unwrap());
+    home.remove("home/store");
+    fs::rename(home.path("a"), home.path("unmounted")).unwrap();
+    assert!(start(&net, &home, "b").is_err_and(|error| FormerFolderError::is_cause_of(&error)));
+    Platform::abandon_former_folder(&home.path("home/store"), Some(&home.path("b"))).unwrap();
+    assert!(!home.path("b/seal").exists());
+    assert!(!start(&net, &home, "b").unwrap().status().unwrap().caught_up);
+}
+
+#[test]
+fn abandoning_takes_what_can_be_read_and_gives_up_no_folder_for_the_new_ones_fault() {
+    let net = Network::new();
+    let home = informed(&net, &["a"]);
+    let abandon = || Platform::abandon_former_folder(&home.path("home/store"), Some(&home.path("b")));
+    home.remove("home/store");
+    fs::create_dir_all(home.path("b/moving")).unwrap();
+    assert!(abandon().is_err_and(|error| !FormerFolderError::is_cause_of(&error)));
+    home.remove("b/moving");
+    abandon().unwrap();
+    home.remove("a");
+    assert!(remembers(&net, &home, "b"));
 }

@@ -55,7 +55,7 @@ impl<'a> Home<'a> {
         self.scratch.path().join(name)
     }
 
-    fn platform(&self, folder: &str) -> Platform {
+    pub fn platform(&self, folder: &str) -> Platform {
         let real = Platform::system(&self.path(folder).join("store")).unwrap();
         let faulty = |inner: Arc<dyn Disk>| -> Arc<dyn Disk> {
             Arc::new(Faulty { path: inner.path().unwrap().to_owned(), inner, faults: self.faults.clone() })
@@ -144,6 +144,11 @@ impl Clock for Booted {
 
     fn boot(&self) -> Option<Vec<u8>> {
         Some(vec![self.1])
+    }
+
+    /// Its memory can be read, and takes no write. So these tests show what the disks alone achieve.
+    fn may_have_expired(&self, _: &[u8; 32]) -> bool {
+        false
     }
 }
 
