@@ -23,7 +23,7 @@ pub trait DeviceExt: Borrow<Device> {
     /// device may catch up meanwhile.
     fn gap(&self, scope: &Scope) -> Result<Option<Gap>, Error> {
         let absence = Holdings::of(self.borrow().ledger().store()).within(scope);
-        Ok(absence.err().or(self.borrow().trust()?.may_lack_cut_off()?.then_some(Gap::CutOff)))
+        Ok(absence.err().or(self.borrow().trust()?.may_lack_cut_off(scope)?.then_some(Gap::CutOff)))
     }
 
     /// The slow half of [`Device::add_facts`]. It changes nothing, so it can run while earlier facts are being added.

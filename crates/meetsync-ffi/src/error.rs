@@ -56,6 +56,9 @@ pub enum MeetsyncError {
     /// The key that asks to be enrolled has been before, so its thief may be asking. Tell the person so.
     #[error("{reason}")]
     KnownKey { standing: Standing, reason: String },
+    /// A read failed, so `bundle` may lack the revocations of the earlier keys of `unsearched`. It has those that were named.
+    #[error("{reason}")]
+    IncompleteBundle { bundle: String, unsearched: Vec<meetsync::fact::Key>, reason: String },
     /// The fact would not be valid. `code` is as in `Intake`.
     #[error("{reason}")]
     Refused { code: String, reason: String },

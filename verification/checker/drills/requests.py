@@ -161,7 +161,7 @@ def judge(boots, count):
                         if is_old or is_revoked or request["request"] in accepted or (body["key"], body["body"]) != (request["key"], request["body"]):
                             yield f"wrongly allowed: {call}"
                         accepted.add(request["request"])
-                    elif body["why"] not in ("revoked", "replayed", "expired"):
+                    elif body["why"] not in (("forgotten",) if is_old else ("revoked", "replayed", "expired")):
                         yield f"{call} got {body}"
         count("power losses", any(event["event"] == "signed" for event in events))
     if boots and (set(revoked_at) - explained):

@@ -13,7 +13,7 @@ SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
 DAMAGE = ("flip", "truncate", "delete")
 # Any other decision on a signed request is an answer to "allowed", and is judged as one.
-BAD_REQUESTS = ("malformed", "badly_signed", "misaddressed", "expired", "replayed")
+BAD_REQUESTS = ("malformed", "badly_signed", "misaddressed", "expired", "replayed", "forgotten")
 FULL_DISK_BYTES = 1 << 20
 # The default reserve, and as much again for a store that is being written.
 TIGHT_DISK_BYTES = 32 << 20

@@ -32,7 +32,8 @@ def check_decision(history, findings, call, challenge, others):
     elif call.op == "verifications":
         is_true = {
             "misaddressed": not is_addressed,
-            "expired": not challenge or call.end - challenge.start >= CHALLENGE_SECONDS,
+            "expired": challenge and call.end - challenge.start >= CHALLENGE_SECONDS,
+            "forgotten": not challenge,
             "replayed": any(each.start < call.end and not each.error and (not each.body or each.body["answer"] == "allowed") for each in others),
         }
         findings.require(is_true.get(why), WHY, call, f"answered {call.body}")

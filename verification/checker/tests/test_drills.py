@@ -40,11 +40,11 @@ class Requests(unittest.TestCase):
 
     def boots(self, again=None, once_revoked=None, after_the_loss=None, standing="revoked"):
         signed = [{"event": "signed", "request": name, "key": key, "body": "b"} for name, key in (("one", "P"), ("two", "P"), ("three", "Q"))]
-        denied = {why: {"answer": "denied", "why": why} for why in ("replayed", "revoked", "expired")}
+        denied = {why: {"answer": "denied", "why": why} for why in ("replayed", "revoked", "forgotten")}
         return [
             [*signed, *call("verifications", self.YES, 1, request="one"), *call("verifications", again or denied["replayed"], 2, request="one"),
              *call("datagram", {"result": "revoked", "key": "P"}, 3), *call("verifications", once_revoked or denied["revoked"], 4, request="two")],
-            [*call("explain", {"standing": standing}, 5, key="P"), *call("verifications", after_the_loss or denied["expired"], 6, request="three")],
+            [*call("explain", {"standing": standing}, 5, key="P"), *call("verifications", after_the_loss or denied["forgotten"], 6, request="three")],
         ]
 
     def test_each_lie_is_caught(self):

@@ -48,7 +48,7 @@ class Requests(Witnesses):
         self.start("b", *FIRST, "r1")
         self.link("b")
         self.call("b", "meetings", CUT, address="a")
-        self.verify("three", no("expired"), "from before a restart")
+        self.verify("three", no("forgotten"), "from before a restart")
         self.ask("b", "coverage", covers("other"), "coverage")
         self.ask("b", "access", NOT_AGREED, "an old roster", key="D", team="t")
 
@@ -70,6 +70,8 @@ class Doctored(unittest.TestCase):
             (ONCE, "first", {**YES, "body": "rifles"}),
             (WHY, "first", no("replayed")),
             (WHY, "first", no("expired")),
+            (WHY, "first", no("forgotten")),
+            (WHY, "from before a restart", no("expired")),
             (WHY, "first", no("badly_signed")),
             (ONCE, "again", YES),
             (ONCE, "for another", YES),

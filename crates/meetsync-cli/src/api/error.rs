@@ -97,6 +97,7 @@ impl From<Error> for ApiError {
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
                 | CallerError::FallenGuardian(_)
+                | CallerError::MemberAsSubkey(_)
                 | CallerError::OwnScopeNotKept(_)
                 | CallerError::UnfitSponsor(_)
                 | CallerError::RootCannotMove

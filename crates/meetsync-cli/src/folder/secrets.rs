@@ -4,7 +4,7 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +59,48 @@ impl KeyHome {
 
     pub fn sync_names(&self) -> Result<()> {
         DeviceFolder::at(self.file.with_file_name("")).sync_names()
+    }
+}
+
+/// The file that is to replace a secret. It is removed if it never does.
+struct StagedSecret {
+    home: KeyHome,
+    file: File,
+    is_renamed: bool,
+}
+
+impl StagedSecret {
+    fn replace_secret(mut self, key: &KeyFile, request: Option<&WholeRequest>) -> Result<()> {
+        let comment = request.map(|request| format!("{COMMENT}{}", request.to_text())).unwrap_or_default();
+        let text = Zeroizing::new([key.to_text().trim_end(), &comment, "\n"].concat());
+        let Self { home, file, .. } = &self;
+        // It is cut to its length only afterwards, so that the room which it holds is never given back in between.
+        let written = file.write_all_at(text.as_bytes(), 0).and_then(|()| file.set_len(text.len() as u64));
+        written.and_then(|()| file.sync_all()).at(&home.staged)?;
+        fs::rename(&home.staged, &home.file).at(&home.file)?;
+        self.is_renamed = true;
+        self.home.sync_names()
+    }
+}
+
+impl Drop for StagedSecret {
+    fn drop(&mut self) {
+        if !self.is_renamed {
+            _ = fs::remove_file(&self.home.staged);
+        }
+    }
+}
+
+/// A new key, and room on the disk for its file. A move revokes subkeys first, and must not then fail for lack of room.
+pub struct NextKey {
+    key: KeyFile,
+    staged: StagedSecret,
+}
+
+impl NextKey {
+    /// Erases the present secret, for good.
+    pub fn write(self, request: &WholeRequest) -> Result<()> {
+        self.staged.replace_secret(&self.key, Some(request))
     }
 }
 
@@ -128,17 +170,17 @@ impl DeviceFolder {
         self.write_secret(&self.own_key_file()?.0, Some(request))
     }
 
-    /// The file for a `new` key, under the present one's passphrase if that has one. It fails if no file can be made
-    /// where the key is kept.
-    pub fn next_key_file(&self, new: &SecretKey) -> Result<KeyFile> {
-        let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
+    /// Prepares to replace the key with a `new` one, under the present one's passphrase if that has one. It fails if no file
+    /// can be made where the key is kept. The caller holds a lock, as for [`write_secret`](Self::write_secret).
+    pub fn next_key(&self, new: &SecretKey) -> Result<NextKey> {
+        let mut staged = self.stage_secret()?;
         // A full disk still takes an empty file.
-        let written = home.stage()?.write_all(&[b' '; KEY_FILE_BYTES]);
-        written.and(fs::remove_file(&home.staged)).at(&home.staged)?;
-        Ok(match self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))? {
+        staged.file.write_all(&[b' '; KEY_FILE_BYTES]).at(&staged.home.staged)?;
+        let key = match self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))? {
             (_, Some(passphrase)) => KeyFile::encrypt(new, &passphrase)?,
             (_, None) => KeyFile::Plain(new.clone()),
-        })
+        };
+        Ok(NextKey { key, staged })
     }
 
     /// Asks for a new passphrase, and encrypts the key with it.
@@ -153,15 +195,14 @@ impl DeviceFolder {
 
     /// Erases the present secret, for good. The caller holds a lock, on [the keys](Self::lock_keys) or on a new folder.
     pub fn write_secret(&self, key: &KeyFile, request: Option<&WholeRequest>) -> Result<()> {
-        let comment = request.map(|request| format!("{COMMENT}{}", request.to_text())).unwrap_or_default();
-        let text = Zeroizing::new([key.to_text().trim_end(), &comment, "\n"].concat());
+        self.stage_secret()?.replace_secret(key, request)
+    }
+
+    fn stage_secret(&self) -> Result<StagedSecret> {
         let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
         // The key may have become a link since a command was killed.
         self.remove(STAGED_SECRET)?;
-        let mut file = home.stage()?;
-        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&home.staged)?;
-        fs::rename(&home.staged, &home.file).at(&home.file)?;
-        home.sync_names()
+        Ok(StagedSecret { file: home.stage()?, home, is_renamed: false })
     }
 
     fn own_key_file(&self) -> Result<(KeyFile, String)> {

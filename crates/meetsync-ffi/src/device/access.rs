@@ -34,9 +34,12 @@ enum Denial {
     Malformed,
     /// It was signed for another device or another team.
     Misaddressed,
-    /// Its challenge is too old, or was not given out since this device was opened.
+    /// Its challenge is too old, or was used by another request. This request has not had a yes.
     Expired,
+    /// An earlier try of this request has had its yes.
     Replayed,
+    /// The device has no record of its challenge, as after a restart. An earlier try may have had its yes.
+    Forgotten,
 }
 
 /// A request that was verified, with the oldest agreement that the yes rests on.

@@ -42,6 +42,7 @@ impl Device {
     }
 
     /// The revocations of `keys`, and of their devices' earlier keys. Each is in force on any device that is handed it.
+    /// If the earlier keys cannot be read, it throws `IncompleteBundle`, which holds the rest.
     pub fn bundle(&self, keys: Vec<Key>) -> Result<String> {
         let export =
             self.inner()?.export_urgent(&UrgentChoice { keys: keys.clone(), ..Default::default() })?;
@@ -50,7 +51,13 @@ impl Device {
                 "name at least one revoked key, and no more than fit in 1 MiB",
             ));
         }
-        Ok(Bundle { bytes: encode(&export.facts)? }.to_text())
+        let bundle = Bundle { bytes: encode(&export.facts)? }.to_text();
+        if export.unsearched.is_empty() {
+            return Ok(bundle);
+        }
+        let reason = "a read failed, so the bundle may lack the revocations of earlier keys; hand on the `bundle` in this \
+            error all the same, and make another later or on another device";
+        Err(MeetsyncError::IncompleteBundle { bundle, unsearched: export.unsearched, reason: reason.into() })
     }
 
     /// As `revoke`, but it stores nothing. Whoever has the text can revoke the key, so it is a secret.

@@ -174,6 +174,11 @@ pub enum CallerError {
         "the guardian {0:.8} is revoked or cut off, or its device has taken another key or is taking one now, and guardians cannot be changed later, so nothing was signed; invite with the key that its device has now, or without it, and have the new device join again"
     )]
     FallenGuardian(Key),
+    /// The key that would become a subkey is a root's, an admin's or a device's.
+    #[error(
+        "{0:.8} is the key of an admin or a device, so it cannot be a subkey too: a device that lacked this enrollment would wrongly deny it; have it ask with a fresh key from a new folder, or add it to the team's roster"
+    )]
+    MemberAsSubkey(Key),
     /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.
     #[error("give the scope of a rescued admin: this device's own may be wider than her old key's")]
     ScopeNeeded,

@@ -113,6 +113,11 @@ impl WholeRequest {
         self.subkey_revocations = fitting.map(<[u8]>::to_vec).collect();
     }
 
+    /// Whether [`Self::carry`] has had room for this revocation.
+    pub fn carries(&self, revocation: &Fact) -> bool {
+        self.subkey_revocations.iter().any(|carried| carried == revocation.bytes())
+    }
+
     /// What it [carries](Self::carry). They are not verified.
     pub(crate) fn subkey_revocations(&self) -> Vec<Fact> {
         let earlier = self.proved_steps();

@@ -16,6 +16,8 @@ pub(crate) const MAX_DIRECT: usize = 5;
 /// Of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors are asked. A thief can make
 /// any number of each, and `revoke` must not wait.
 pub(crate) const MAX_READ_EACH: usize = 16 * 1024;
+/// Of a revoked device's words. Its flood must cost little from then on.
+pub(crate) const MAX_READ_REVOKED: usize = 8;
 const MAX_SPONSORS: usize = 4;
 const MAX_SEARCHED: usize = 1 + Trail::MAX_STEPS;
 
@@ -170,7 +172,7 @@ impl Trust<'_> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
         let (mut next, mut others) = (0, self.words_on(held, key)?);
         // A cut-off key's enrollment is missing together with the word on it.
-        if self.grants(key)?.is_empty() && self.may_lack_cut_off()? {
+        if self.grants(key)?.is_empty() && self.may_lack_cut_off(&Scope::ALL)? {
             others = Err(Gap::CutOff);
         }
         while let Some(later) = found.get(next).map(|one| one.key) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::earlier_keys::MAX_READ_EACH;
 use super::{Grant, Trust};
 use crate::fact::{Role, Scope};
-use crate::store::{self, Keep, Store, Subtree};
+use crate::store::{self, Keep, Store};
 
 /// The store has caught up on all that a search had to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,25 +86,18 @@ impl<'a> Holdings<'a> {
 }
 
 impl Trust<'_> {
-    /// Whether the store has dropped cut-off facts, or came too late for a fallen admin's. Then it has nothing that she
-    /// signed, and had her revocation as soon as her enrollment, or from an earlier store.
-    pub fn may_lack_cut_off(&self) -> store::Result<bool> {
+    /// Whether another store may hold cut-off facts within `scope` that this one lacks. Those do not travel, so no device
+    /// knows that it had all that an admin signed before she was revoked. A compaction or a repair drops them too.
+    pub fn may_lack_cut_off(&self, scope: &Scope) -> store::Result<bool> {
         let admins = self.view.revoked_admins()?;
         if self.view.was_rebuilt() || admins.len() > MAX_READ_EACH {
             return Ok(true);
         }
+        let could_sign_there = |grant: &Grant| {
+            grant.role == Role::Admin && (grant.scope.holds(scope) || scope.holds(&grant.scope))
+        };
         for key in admins.iter().chain(self.roots()) {
-            let Some(revocation) = self.view.revoking(key)? else { continue };
-            let link = self.view.first_enrollment(key)?.filter(|_| !self.roots().contains(key));
-            let chain = link
-                .as_ref()
-                .map_or_else(Subtree::default, |link| link.subtree().up_to(link.subtree().len() - 1));
-            // One below a fallen admin may be her thief's puppet.
-            if self.is_live(&chain)?
-                && !self.view.has_ever_had_items(&chain.child(*key))?
-                && (revocation.is_of_member
-                    || link.map_or(Ok(true), |link| self.view.came_no_later(revocation.at, link.at))?)
-            {
+            if self.is_revoked(key)? && self.grants(key)?.iter().any(could_sign_there) {
                 return Ok(true);
             }
         }

@@ -157,7 +157,15 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
         let left_out = count(export.left_out as u64, "more revocation");
         summary += &format!("\nThere was no room for {left_out}: choose with --key, or raise --max-bytes.");
     }
-    let mut value = json!({ "revoked": export.revoked, "left_out": export.left_out, "bytes": bytes.len() });
+    if !export.unsearched.is_empty() {
+        summary += &format!(
+            "\nIt may LACK the revocations of EARLIER KEYS of {}, since a read failed. Export again, or on another device.",
+            describe::some(&context.names(), &export.unsearched, MAX_SHOWN)
+        );
+    }
+    let mut value = json!({
+        "revoked": export.revoked, "left_out": export.left_out, "unsearched": export.unsearched, "bytes": bytes.len(),
+    });
     if let Some(path) = &args.file {
         if is_stdout(path) {
             let mut stdout = context.output.binary()?;

@@ -80,7 +80,7 @@ pub fn tell_of_gap(context: &Context, gap: Option<Gap>) {
         let why = match gap {
             Gap::NotKept => "does not keep all of that scope",
             Gap::CutOff => {
-                "has been compacted or repaired, or caught up after an admin fell, and may lack what is cut off"
+                "may lack what is cut off: an admin has been revoked, or the store has been compacted or repaired"
             }
             Gap::NotCaughtUp | Gap::TooMuchToRead => "has not caught up",
         };

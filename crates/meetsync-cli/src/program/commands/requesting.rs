@@ -10,6 +10,7 @@ use meetsync::fact::{Consent, Fact, Guardians, Key, KeyUse, NetworkId, Scope, Si
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 use meetsync::{MovePlan, MoveRisk, Settings, Standing};
 use meetsync_admin::UrgentChoice;
+use meetsync_admin::bundle::{self, Bundle};
 use meetsync_cli::api::{ConsentRequest, ErrorCode, RevokeRequest};
 use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
@@ -31,7 +32,7 @@ pub fn join(context: &Context, args: &Join, keep: &[Scope]) -> Result<Exit> {
     Settings { keep: keep.to_vec(), ..Settings::default() }.check()?;
     // If there is no key yet, only one of two commands at once gets to make it.
     let _lock = folder.key().is_ok().then(|| folder.lock_keys(FOLDER_WAIT)).transpose()?;
-    let request = match folder.credentials()? {
+    let (request, left_out) = match folder.credentials()? {
         // A root has no chain, and may have been wiped.
         Some(held)
             if folder.store().exists()
@@ -46,10 +47,10 @@ pub fn join(context: &Context, args: &Join, keep: &[Scope]) -> Result<Exit> {
             return Err(FolderError::LostCredentials(folder.path().into()).into());
         }
         // Until a device has a store, a wrong invitation has done no harm.
-        _ => first_request(context, args, &invitation, charter)?,
+        _ => (first_request(context, args, &invitation, charter)?, Vec::new()),
     };
     folder.write_keep(keep)?;
-    show(context, request, args)
+    show(context, request, &left_out, args)
 }
 
 /// As [`join`], but only for a device that has been enrolled.
@@ -66,7 +67,8 @@ pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
             "this device was never enrolled, so it needs no rescue; use `meetsync join`",
         ));
     }
-    show(context, change_key(context, args, &invitation)?, args)
+    let (request, left_out) = change_key(context, args, &invitation)?;
+    show(context, request, &left_out, args)
 }
 
 /// The one request that is made with an old key. The library decides whether it may be, and this asks the owner.
@@ -92,7 +94,7 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     let mut made =
         WholeRequest::from(Request { network, sponsor, consent, name: args.name.clone(), rescue: None });
     made.keep_key(context.folder.last_request()?);
-    show(context, made, args)
+    show(context, made, &[], args)
 }
 
 /// For a device that has no store yet.
@@ -144,7 +146,7 @@ fn first_request(
             let mut made = request(&new)?;
             made.follow(&*current, used_as, last.as_ref(), &new)?;
             made.check_guardians(&[])?;
-            folder.write_secret(&folder.next_key_file(&new)?, Some(&made))?;
+            folder.next_key(&new)?.write(&made)?;
             folder.mark_fresh()?;
             tell_of_new_key(context, current.key());
             made
@@ -154,8 +156,9 @@ fn first_request(
     Ok(made)
 }
 
-/// For a device that has a store. Its present key vouches for the new one.
-fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<WholeRequest> {
+/// For a device that has a store. Its present key vouches for the new one. It also gives the revocations of subkeys
+/// for which the request has no room.
+fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<(WholeRequest, Vec<Fact>)> {
     let status = context.client()?.status()?.device;
     let sponsor = invitation.sponsor_in(status.network)?;
     // Nobody is to be asked anything in vain. No other invitation would help a key that only ssh-agent has.
@@ -179,14 +182,14 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     let plan = plan_move(context, sponsor)?;
     let last = match folder.last_request()? {
         Some(last) if plan.standing == Standing::Unknown && last.request.consent == consent => {
-            return Ok(shown_again(last, args));
+            return Ok((shown_again(last, args), Vec::new()));
         }
         last => last,
     };
     // All that can be refused comes before the first revocation.
     folder.check_config(&status.keep)?;
     let new = own_key::new_secret()?;
-    let (file, mut made) = (folder.next_key_file(&new)?, request(&new)?);
+    let (next_key, mut made) = (folder.next_key(&new)?, request(&new)?);
     if context.embedded.get().is_none() && client.status()?.lacks_passphrase {
         return Err(Failure::usage(
             "nothing was done, since the daemon lacks the passphrase and so could not open a new key; stop the daemon, \
@@ -212,16 +215,17 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         revocations.extend(client.export_urgent(&choice)?.facts);
     }
     made.carry(&revocations);
+    revocations.retain(|revocation| !made.carries(revocation));
     // Or a new device that had first scanned the wrong invitation would count as wiped.
     if !status.caught_up {
         folder.mark_newer_than_store(&new.key())?;
     }
-    folder.write_secret(&file, Some(&made))?;
+    next_key.write(&made)?;
     tell_of_new_key(context, current.key());
     if context.embedded.get().is_none() {
         restart_daemon(context, new.key())?;
     }
-    Ok(made)
+    Ok((made, revocations))
 }
 
 fn plan_move(context: &Context, sponsor: Key) -> Result<MovePlan> {
@@ -305,20 +309,33 @@ fn request(
     Ok(Request { network, sponsor, consent, name: args.name.clone(), rescue: None }.into())
 }
 
-fn show(context: &Context, mut made: WholeRequest, Join { label, carry, .. }: &Join) -> Result<Exit> {
+fn show(
+    context: &Context,
+    mut made: WholeRequest,
+    left_out: &[Fact],
+    Join { label, carry, .. }: &Join,
+) -> Result<Exit> {
     let (consent, sponsor) = (made.request.consent.clone(), made.request.sponsor);
     made.label = label.clone();
     let text = made.to_text();
+    let mut value = json!({ "key": consent.key, "consent": consent, "request": text });
+    if !left_out.is_empty() {
+        let bundle = Bundle { bytes: bundle::encode(left_out).map_err(Failure::System)? }.to_text();
+        let keys = Vec::from_iter(left_out.iter().filter_map(Fact::revoked_key));
+        context.output.advise(&format!(
+            "The request has NO ROOM for the revocations of these subkeys ({}): {}. The sponsor hears of them at the first \
+             meeting, or at once from `meetsync import` with this:\n{bundle}",
+            keys.len(),
+            describe::some(&context.names(), &keys, describe::MAX_SHOWN)
+        ));
+        value["not_carried"] = json!({ "revoked": keys, "bundle": bundle });
+    }
     context.output.advise(&format!(
         "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
         consent.key,
         context.names().label(&sponsor)
     ));
-    context.output.ticket(
-        &json!({ "key": consent.key, "consent": consent, "request": text }),
-        &text,
-        carry,
-    )?;
+    context.output.ticket(&value, &text, carry)?;
     Ok(Exit::Yes)
 }
 

@@ -174,9 +174,10 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
 
 fn may_have(which: &str) -> String {
     format!(
-        "Its device may have {which} that is not named here, since this one does not hold all facts, or could not read \
-         them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys. The \
-         oldest store that was never compacted knows most."
+        "Its device may have {which} that is not named here, since this one may not hold all facts, or could not read \
+         them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys. Of those that a \
+         revoked admin enrolled, which are cut off, no device is sure to know: the oldest store that was never compacted \
+         knows most."
     )
 }
 

@@ -7,7 +7,6 @@ import textwrap
 import unittest
 import zlib
 
-from known_issues import known_issue
 from support import ERROR, YES, ProcessTest
 
 BLACK, WHITE, CLEAR_BLACK, CLEAR_WHITE = b"\0\xff", b"\xff\xff", b"\0\0", b"\xff\0"
@@ -232,12 +231,11 @@ class Requests(ProcessTest):
         tries = (self.ana, "tents"), (self.ben, "tents"), (self.ana, "blankets"), (self.ana, "tents")
         self.assertEqual([self.order(*one) for one in tries], ["allowed", "expired", "expired", "replayed"])
 
-    @known_issue(2027, "it cannot be told from one that never counted")
-    def test_a_retry_after_a_restart_learns_that_it_counted(self):
+    def test_a_retry_after_a_restart_learns_that_it_may_have_counted(self):
         self.assertEqual(self.order(self.ana, "tents"), "allowed")
         self.depot.stop()
         self.depot.serve().meet(self.root)
-        self.assertEqual(self.order(self.ana, "tents"), "replayed", "it cannot be told from one that never counted")
+        self.assertEqual([self.order(member, "tents") for member in (self.ana, self.ben)], ["forgotten"] * 2)
 
 
 if __name__ == "__main__":

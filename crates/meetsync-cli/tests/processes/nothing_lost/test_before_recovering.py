@@ -36,7 +36,6 @@ class BeforeRecovering(Region):
     def test_a_wipe(self):
         self.assert_her_tablet_comes_back(lambda alma: shutil.rmtree(alma.dir / "store"))
 
-    @known_issue(81, "it fell with the leaver")
     def test_a_compaction_under_a_second_sponsor_before_the_new_chain_has_come(self):
         alma = self.admin(self.dana, "alma", TEAM)
         self.gather(alma)

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from one_secret import ask
 from support import ERROR, YES, ProcessTest, comes_to_hold
 
@@ -99,15 +98,17 @@ class OtherKeys(TwoRegions):
         later = self.alma.api("GET", f"/v1/later-keys?key={self.old}")[1]
         self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
 
-    def test_whoever_caught_up_after_an_admin_fell_says_what_it_may_lack(self):
+    def test_every_device_says_what_it_may_lack_where_an_admin_fell(self):
         self.move_south(None)
         self.admin("idle", "east")
         self.gather(self.alma)
         for name in "idle", "sam":
             self.root.ok("revoke", name, "--yes")
         self.gather(self.alma)
-        gaps = [device.ok("list", "devices").get("gap") for device in (self.root, self.alma, self.admin("late", "north"))]
-        self.assertEqual(gaps, [None, None, "cut_off"])
+        for device in self.root, self.alma, self.admin("late", "north"):
+            scopes = (), ("--scope", "south"), ("--scope", "south/t"), ("--scope", "north")
+            gaps = [device.ok("list", "devices", *scope).get("gap") for scope in scopes]
+            self.assertEqual(gaps, ["cut_off", "cut_off", "cut_off", None])
 
     def test_so_does_one_that_was_provisioned_from_a_compacted_store(self):
         self.move_south(None)
@@ -118,7 +119,6 @@ class OtherKeys(TwoRegions):
         late.ok("provision", self.home / "stick")
         self.assertEqual(late.ok("list", "devices").get("gap"), "cut_off")
 
-    @known_issue(3383, "it says that there is none")
     def test_and_one_that_was_away_between_the_move_and_the_fall(self):
         away, sam = self.admin("away", "north"), self.admin("sam", "south")
         tablet = self.member(away, "tablet")

@@ -232,7 +232,6 @@ class RequestWithoutItsTrail(Region):
         self.assertEqual(self.root.standing(self.old), "trusted")
         self.assertEqual(replaced(self.root), {self.old}, "it is no longer listed")
 
-    @known_issue(3384, "the word is gone")
     def test_and_after_a_compaction(self):
         self.test_and_still_once_the_new_key_is_revoked()
         self.root.ok("compact", "--yes")

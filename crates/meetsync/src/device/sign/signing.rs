@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{CallerError, Device, DiskError, Error};
@@ -196,6 +197,9 @@ impl Device {
         if let Err(error) = self.note_revoked_here(plan.key) {
             tracing::debug!(%error, "could not note which later keys of the revoked one were known");
         }
+        if let Err(error) = self.repeat_word_of(plan.key) {
+            tracing::warn!(%error, "could not pass on which earlier keys the revoked one has named");
+        }
         Ok(revocation)
     }
 
@@ -320,13 +324,26 @@ impl Device {
         // Neither a failed read nor a flood of others' revocations may hold up this one.
         const MOST_READ: usize = 256;
         let now = self.0.platform.clock.date();
+        let own_date = |fact: &Fact| fact.revocation().filter(|it| it.author() == self.key()).map(Fact::date);
         let latest = trust.view().latest_member_revocations().into_iter().flatten();
-        let last = latest.take(MOST_READ).map_while(Result::ok).find_map(|record| {
-            record.fact.revocation().filter(|it| it.author() == self.key()).map(|it| it.date())
-        });
+        let among_latest =
+            latest.take(MOST_READ).map_while(Result::ok).find_map(|record| own_date(&record.fact));
+        // The index has each signer's notices apart, so no other's revocations stand in the way of those.
+        let in_last_notice = |grant: &Grant| {
+            let at = trust
+                .view()
+                .positions_of_kind(&grant.subtree(), Notice::KIND)
+                .ok()?
+                .map_while(Result::ok)
+                .last()?;
+            own_date(&trust.view().read(at).ok()?.fact)
+        };
+        let grants = trust.grants(&self.key()).unwrap_or_default();
+        let dates =
+            grants.iter().unique_by(|grant| &grant.chain).filter_map(in_last_notice).chain(among_latest);
         // A script can sign thousands in a row. One that is further ahead was signed by a wrong clock.
         let soon = now..now.saturating_add(3600);
-        last.filter(|last| soon.contains(last)).map_or(now, |last| last + 1)
+        dates.filter(|date| soon.contains(date)).max().map_or(now, |last| last + 1)
     }
 
     pub(in crate::device) fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {

@@ -1,13 +1,15 @@
 //! Showing and revoking the keys that a device had before. It has erased their secrets, but a backup or a copy of its
 //! folder may hold them. Nothing revokes one until a person has seen it.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
 use crate::fact::{Body, Fact, Key};
+use crate::store::Subtree;
 use crate::ticket::WholeRequest;
 pub use crate::trust::earlier_keys::EarlierKey;
-use crate::trust::earlier_keys::{Word, WordIndex};
+use crate::trust::earlier_keys::{MAX_READ_REVOKED, Word, WordIndex};
 use crate::trust::{Findings, Holdings, Trust};
 
 /// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
@@ -73,21 +75,15 @@ impl Device {
         else {
             return Ok(false);
         };
-        let mut unnamed = Vec::new();
-        for step in word.steps() {
-            unnamed.extend(trust.looks_trusted(&step.proof.old)?.then_some(step.proof.old));
-        }
-        if unnamed.is_empty() {
+        if !names_a_trusted_key(&trust, &word, &[])? {
             return Ok(false);
         }
         let grants = trust.live_grants(&own)?;
+        let sponsors = Vec::from_iter(grants.iter().map(|grant| grant.chain.clone()));
+        if !names_a_trusted_key(&trust, &word, &sponsors)? {
+            return Ok(false);
+        }
         for grant in &grants {
-            let said_by = |signer| trust.first_word(Word::positions(trust.view(), &signer)?, own);
-            let named = said_by(grant.chain.clone())?;
-            unnamed.retain(|old| named.iter().all(|step| step.proof.old != *old));
-            if unnamed.is_empty() {
-                return Ok(false);
-            }
             // Only its first word counts, so a second would be for nothing.
             for at in Word::positions(trust.view(), &grant.subtree())? {
                 if new_key_in(trust.view().read(at)?.fact.body()) == Some(own) {
@@ -99,6 +95,41 @@ impl Device {
         let body = word.into_body(&trust)?;
         drop(trust);
         self.keep_all(&[self.sign(grant.id, body)?]).map(|()| true)
+    }
+
+    /// Signs again what the device with the `revoked` key, below this one, has said of its own earlier keys, unless a live
+    /// fact says so already. The revocation has cut off the original, which therefore no longer travels.
+    pub(in crate::device) fn repeat_word_of(&self, revoked: Key) -> Result<(), Error> {
+        let trust = self.trust()?;
+        for grant in trust.grants(&revoked)?.iter().unique_by(|grant| &grant.chain) {
+            let Some(depth) = grant.chain.iter().position(|key| *key == self.key()) else { continue };
+            let Some(fact) = word_on_itself(&trust, &grant.subtree())? else { continue };
+            let Some(word) = Word::read(fact.body()).filter(|_| is_true(&trust, &fact)) else { continue };
+            let own = grant.chain.up_to(depth + 1);
+            if trust.is_live(&grant.chain)?
+                && names_a_trusted_key(&trust, &word, &[grant.chain.clone(), own.clone()])?
+            {
+                let via = self.kept_grant(&trust, |grant| grant.subtree() == own)?;
+                let body = word.into_body(&trust)?;
+                drop(trust);
+                return self.keep_all(&[self.sign(via.id, body)?]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells a compaction whether a cut-off `fact` is a revoked device's word on an earlier key that is still trusted. It may
+    /// be the only sign of that key. Each revoked key of a live sponsor has at most one.
+    pub(in crate::device) fn names_own_earlier_key(&self, fact: &Fact) -> bool {
+        let is_needed = |word: Word| -> Result<bool, Error> {
+            let trust = self.trust()?;
+            let signer = trust.view().chain_of(fact)?;
+            Ok(trust.is_live(&signer.up_to(signer.len() - 1))?
+                && word_on_itself(&trust, &signer)?.as_ref() == Some(fact)
+                && names_a_trusted_key(&trust, &word, &[])?)
+        };
+        let word = Word::read(fact.body()).filter(|word| word.new_key() == fact.author());
+        word.is_some_and(|word| is_needed(word).unwrap_or(true))
     }
 
     fn plans_for(&self, earlier: Vec<EarlierKey>) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
@@ -115,6 +146,31 @@ impl Device {
     pub(super) fn plan_alone(&self, key: Key) -> Option<RevocationPlan> {
         self.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0 && key != self.key())
     }
+}
+
+/// Whether `word` names a trusted earlier key that none of `others` has named.
+fn names_a_trusted_key(trust: &Trust, word: &Word, others: &[Subtree]) -> Result<bool, Error> {
+    let mut named = Vec::new();
+    for signer in others {
+        named.extend(trust.first_word(Word::positions(trust.view(), signer)?, word.new_key())?);
+    }
+    for old in word.steps().iter().map(|step| step.proof.old) {
+        if named.iter().all(|step| step.proof.old != old) && trust.looks_trusted(&old)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The first word on its own earlier keys by the last key of `revoked`, among the few that a search still reads.
+fn word_on_itself(trust: &Trust, revoked: &Subtree) -> Result<Option<Fact>, Error> {
+    for at in Word::some_positions(trust.view(), revoked, MAX_READ_REVOKED)? {
+        let fact = trust.view().read(at)?.fact;
+        if new_key_in(fact.body()) == Some(fact.author()) {
+            return Ok(Some(fact));
+        }
+    }
+    Ok(None)
 }
 
 /// The new key of which `body` speaks, if it is a sponsor's word on earlier keys.

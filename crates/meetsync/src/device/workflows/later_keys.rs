@@ -15,7 +15,7 @@ use crate::device::{Device, Error};
 use crate::fact::{Key, KeyUse, NetworkId, Role, Scope};
 use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
-use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
+use crate::trust::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, Word};
 use crate::trust::{Absence, Findings, Gap, Grant, Holdings, Trust};
 
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
@@ -24,8 +24,6 @@ const MAX_READ: usize = 131_072;
 const MAX_VERIFIED: usize = 256;
 /// Of those, the false signatures in one key's words. Any stolen tablet can sign such words, about anyone's key.
 const MAX_FALSE_EACH: usize = 8;
-/// Of a revoked device's words. Its flood must cost little from then on.
-const MAX_READ_REVOKED: usize = 8;
 
 /// The keys that a device is said to have taken after another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,7 +188,7 @@ impl Device {
             others = Err(Gap::TooMuchToRead);
         }
         // A fallen sponsor's word may be missing, and a handover can still bring back the key that it named.
-        if trust.view().has_revoked_admin()? && trust.may_lack_cut_off()? {
+        if trust.view().has_revoked_admin()? {
             others = Err(Gap::CutOff);
         }
         Ok(Findings { found: found.split_off(given), others })
@@ -241,11 +239,12 @@ impl Verifier {
     }
 }
 
+/// Whether `signer` is the word's new key or its sponsor. Once that key is revoked, whoever is above it may have repeated its word.
 fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error> {
-    Ok(trust
-        .grants(&word.new_key())?
-        .iter()
-        .any(|new| new.key == *signer || new.chain.last() == Some(signer)))
+    let is_revoked = trust.is_revoked(&word.new_key())?;
+    Ok(trust.grants(&word.new_key())?.iter().any(|new| {
+        new.key == *signer || new.chain.last() == Some(signer) || (is_revoked && new.chain.contains(signer))
+    }))
 }
 
 /// By the old key: who has said so, and what. They are not verified.

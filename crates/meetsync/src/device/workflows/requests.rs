@@ -175,13 +175,25 @@ impl Device {
             requests.iter().find(|whole| whole.request.consent == *consent).cloned().unwrap_or_else(bare)
         };
         let reviews = self.review_requests(&Vec::from_iter(keys.iter().map(request_of)))?;
-        for ((_, terms), review) in keys.iter().zip(reviews) {
+        for ((consent, terms), review) in keys.iter().zip(reviews) {
+            if terms.role == Role::Subkey {
+                check_may_be_subkey(&self.trust()?, consent.key)?;
+            }
             review.check_not_revoked(terms.even_if_revoked)?;
             review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
             review.check_guardians()?;
         }
         Ok(())
     }
+}
+
+/// The denial of a trusted key does not wait for news of other members' subkeys, or one stolen tablet could stop its team's
+/// denials. So a member's key that also became a subkey would be denied wherever that enrollment had not arrived.
+/// A cut-off enrollment counts too, since a handover can bring it back.
+fn check_may_be_subkey(trust: &Trust, key: Key) -> Result<(), Error> {
+    let highest = trust.all_grants(&key)?.next().transpose()?;
+    let is_member = highest.is_some_and(|grant| grant.role != Role::Subkey);
+    if is_member { Err(CallerError::MemberAsSubkey(key).into()) } else { Ok(()) }
 }
 
 /// A thief above the old key can have added a wider enrollment, so each one counts.

@@ -167,7 +167,6 @@ fn only_a_guardians_answer_to_a_true_plan_is_genuine() {
 }
 
 #[test]
-#[should_panic(expected = "the dates began again")] // Known issue: bug 763.
 fn a_revocation_is_dated_after_the_last_however_many_others_came_between() {
     let net = Network::new();
     let (device, admin) = (net.device(&net.root, &[]), &net.teams[1][0]);

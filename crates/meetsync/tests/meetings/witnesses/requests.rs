@@ -183,7 +183,7 @@ fn a_restart_does_not_let_a_request_in_again() {
     fixture.depot.challenge().unwrap();
     assert_eq!(fixture.staleness(&request, Need::Member), Staleness::JustStarted);
     fixture.spread(&[]);
-    assert_eq!(fixture.verify(&request, Need::Member), Err(Denial::Expired));
+    assert_eq!(fixture.verify(&request, Need::Member), Err(Denial::Forgotten));
 }
 
 #[test]

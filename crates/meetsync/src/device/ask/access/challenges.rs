@@ -16,8 +16,8 @@ use crate::device::Error;
 use crate::fact::Challenge;
 
 const LIFETIME: Duration = Duration::from_secs(120);
-/// 128 KiB at most, and 4 MiB more if all are spent. A challenge expires early only if a million others are given out
-/// before it is answered.
+/// 128 KiB at most, and 4 MiB more if all are spent. A challenge is forgotten only if a million others are given out
+/// after it.
 const WINDOW_PAGES: usize = 1 << 14;
 const PAGE_SLOTS: u64 = 64;
 const UNSPENT: u32 = 0;
@@ -77,10 +77,10 @@ impl Challenges {
         now: Duration,
     ) -> Result<(&mut Page, usize), Denial> {
         let opened = self.secret.and_then(|secret| open(&secret, challenge));
-        let (serial, deadline) = opened.ok_or(Denial::Expired)?;
+        let (serial, deadline) = opened.ok_or(Denial::Forgotten)?;
         let first_page = self.issued.div_ceil(PAGE_SLOTS) - self.spent.len() as u64;
         let place = (serial / PAGE_SLOTS).checked_sub(first_page);
-        let page = place.and_then(|place| self.spent.get_mut(place as usize)).ok_or(Denial::Expired)?;
+        let page = place.and_then(|place| self.spent.get_mut(place as usize)).ok_or(Denial::Forgotten)?;
         let slot = (serial % PAGE_SLOTS) as usize;
         match page.as_ref().map_or(UNSPENT, |page| page[slot]) {
             UNSPENT if now.as_secs() < deadline => Ok((page, slot)),
@@ -123,7 +123,7 @@ mod tests {
         for bit in 0..256 {
             let mut changed = all[0];
             changed.0[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(challenges.spend(&changed, (), NOW), Err(Denial::Expired));
+            assert_eq!(challenges.spend(&changed, (), NOW), Err(Denial::Forgotten));
         }
         for outcome in [Ok(()), Err(Denial::Replayed)] {
             assert!(all.iter().rev().all(|challenge| challenges.spend(challenge, (), NOW) == outcome));
@@ -140,7 +140,7 @@ mod tests {
         assert_eq!(challenges.check(&spent, (), NOW), Err(Denial::Replayed));
 
         let last = (0..100_000).map(|_| issue(&mut challenges)).last().unwrap();
-        assert_eq!([spent, waiting].map(|old| challenges.check(&old, (), NOW)), [Err(Denial::Expired); 2]);
+        assert_eq!([spent, waiting].map(|old| challenges.check(&old, (), NOW)), [Err(Denial::Forgotten); 2]);
         assert_eq!(challenges.spend(&last, (), NOW), Ok(()));
         assert!(challenges.spent.capacity() * size_of::<u64>() <= 128 << 10);
     }

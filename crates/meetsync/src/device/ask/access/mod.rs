@@ -61,14 +61,18 @@ pub enum Denial {
     /// It was signed for another device or team.
     #[error("the request was signed for another device or another team")]
     Misaddressed,
-    /// Its challenge is too old, from before this device started, or used by another request.
-    #[error(
-        "the request's challenge is too old, was used by another request, or was not given out since this device started; ask for another"
-    )]
+    /// Its challenge is too old, or was used by another request. This request has not had a yes.
+    #[error("the request's challenge is too old, or was used by another request; ask for another")]
     Expired,
     /// An earlier try of this same request has had its yes.
     #[error("the request's challenge has been used, by an earlier try of the same request")]
     Replayed,
+    /// The device has no record of its challenge: that is from before the device started, or from a million challenges ago.
+    /// An earlier try of this request may have had its yes.
+    #[error(
+        "this device has no record of the request's challenge, as after a restart, so an earlier try may have counted; if none has, ask for another challenge"
+    )]
+    Forgotten,
 }
 
 /// Anything but a yes, so that a caller who overlooks a case lets nobody in.

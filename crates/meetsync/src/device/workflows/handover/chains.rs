@@ -106,6 +106,18 @@ impl Chains {
         Ok(before)
     }
 
+    /// Whether a cut-off chain has a consent to a trusted successor who is on none of the live chains. That successor may
+    /// have taken over, although the new chain has not arrived.
+    pub fn awaits_successor(&self, trust: &Trust) -> Result<bool, Error> {
+        let is_missing = |successor: &Key| self.live.iter().all(|live| !live[0].chain.contains(successor));
+        for old in &self.cut_off {
+            if consent::has_trusted_successor(trust, &old[0].subtree(), is_missing)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The key's consent to `successor`, under any of its chains. One that is cut off counts too: of two leavers in
     /// a row, the second may be revoked first.
     pub fn consent_to(&self, trust: &Trust, successor: Key) -> Result<Option<Consent>, Error> {

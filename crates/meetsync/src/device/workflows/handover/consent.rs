@@ -49,15 +49,26 @@ pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Co
 /// the leaver's revocation has come here first.
 pub fn may_be_taken_over(trust: &Trust, key: &Key) -> Result<bool> {
     for chain in trust.grants(key)?.iter().map(Grant::subtree).unique() {
-        // No handover helps the keys above the last revoked one.
-        for depth in (1..=chain.len()).rev() {
-            if trust.is_revoked(&chain[depth - 1])? {
-                break;
-            }
-            for found in trust.view().facts_of_kind(&chain.up_to(depth), KIND)?.take(MAX_READ) {
-                if parse(&found?.1).map_or(Ok(false), |(successor, _)| trust.looks_trusted(&successor))? {
-                    return Ok(true);
-                }
+        if has_trusted_successor(trust, &chain, |_| true)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether a key of `chain` has consented to a successor who is trusted, and whom the caller `counts`.
+pub fn has_trusted_successor(trust: &Trust, chain: &Subtree, counts: impl Fn(&Key) -> bool) -> Result<bool> {
+    // No handover helps the keys above the last revoked one.
+    for depth in (1..=chain.len()).rev() {
+        if trust.is_revoked(&chain[depth - 1])? {
+            break;
+        }
+        for found in trust.view().facts_of_kind(&chain.up_to(depth), KIND)?.take(MAX_READ) {
+            if let Some((successor, _)) = parse(&found?.1)
+                && counts(&successor)
+                && trust.looks_trusted(&successor)?
+            {
+                return Ok(true);
             }
         }
     }

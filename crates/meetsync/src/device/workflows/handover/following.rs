@@ -90,18 +90,27 @@ impl Device {
     }
 
     /// Tells a compaction which cut-off facts a late copy may yet need: this device's own, and the rosters and edits of
-    /// its teams. It needs none unless one is due, or the device has no live chain, or loses one meanwhile.
+    /// its teams. It needs none unless one is due, or the device has no live chain, or loses one meanwhile, or the chain
+    /// of a successor may yet arrive. The consents on its chains show the last case to the next compaction.
     pub(in crate::device) fn needed_for_late_copy(&self) -> Result<impl Fn(&Fact) -> bool + Sync, Error> {
         let trust = self.trust()?;
         let chains = Chains::of(&trust, &self.key())?;
-        let may_be_due =
-            self.has_late_copy()? || (chains.live.is_empty() && !trust.is_revoked(&self.key())?);
+        let may_be_due = self.has_late_copy()?
+            || (chains.live.is_empty() && !trust.is_revoked(&self.key())?)
+            || chains.awaits_successor(&trust)?;
         Ok(move |fact: &Fact| {
             let is_hers = |(team, _)| chains.grants().any(|grant| grant.may_sign_roster(&team));
             let has_fallen = |grants: &Vec<Grant>| {
                 !self.trust().is_ok_and(|now| now.is_live(&grants[0].subtree()).is_ok_and(|is_live| is_live))
             };
-            (fact.author() == self.key() || team_and_version(fact.body()).is_some_and(is_hers))
+            let is_consent_above = || {
+                consent::is_consent(fact)
+                    && chains.all().any(|grant| grant.chain.contains(&fact.author()))
+                    && !trust.is_revoked(&fact.author()).unwrap_or(false)
+            };
+            (fact.author() == self.key()
+                || team_and_version(fact.body()).is_some_and(is_hers)
+                || is_consent_above())
                 && (may_be_due || chains.live.iter().any(has_fallen))
         })
     }
