@@ -1,6 +1,6 @@
 # Bug 1015: a request without its trail hides the earlier key
 
-Status: open (wrong yes). A cut trail hides an app's earlier key from every admin, unless the app calls `pass_on_earlier_keys`. No test shows it.
+Status: limit C. An app's device moves by a request that reaches its sponsor without the earlier keys, and its folder has no copy of that request: it is wiped before the device's first meetings, or the app gave no open device and was killed before opening one. No admin is then told of the earlier key, unless the app hands the request in again. Such a device holds just what a newcomer does.
 
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
@@ -39,3 +39,19 @@ The last is the remedy's cost once every team has had a move, since the search s
 It costs one small fact, only where the word was missing. The further reads of `status` were not measured. A partial device no longer calls a list of earlier keys complete unless it keeps that device's scope.
 
 A device with no daemon does the same before each `meetsync meet`: `test_also_by_a_device_that_runs_no_daemon`. That costs one read of `secret.key`, and one more small fact after an ordinary move by a welcome. An app must still call `pass_on_earlier_keys`, since only it has the request.
+
+## The bindings
+
+**Fixed.** To leave the call to the app was no fix. `Signer.request` now saves the request in the file `requests` beside the store, durably and before it revokes any subkey. The background thread passes its earlier keys on, as the daemon does from `secret.key`.
+Without an open device the `Signer` holds the request, and opening a device with it saves it. The same covers a disk that was full at first. The file keeps the present key's request and the newest, since an app may abandon a move.
+
+| option | why not |
+| --- | --- |
+| the old key signs the word as a fact | An abandoned request would mark a key that is in use as given up |
+| make the request an argument of `open_invited` | It breaks apps, which could still lose it |
+
+A second opinion asked that the file be durable before the first revocation, and outlast `provision`. The first holds. The bindings provision only an empty folder, which is a wipe.
+
+Tests: `test_earlier_keys.py` in the bindings. Cost: one small file after a move, and one look for it after each change.
+
+**The rest is limit C.** A wiped device that has moved and a wiped newcomer have the same key store and the same empty folder, and their sponsors got the same bytes. Its test is marked.

@@ -1,6 +1,6 @@
 # Bug 3383: a device that caught up after an admin fell called its lists complete
 
-Status: open (wrong answer). A device that knew of an admin, and was away while she signed and was then revoked, lacks those cut-off facts, and yet calls its lists and a device's later keys complete. So does one that she enrolled, and that first caught up after its rescue.
+Status: fixed
 
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fixes of [bug 2555](bug-2555-compact-hides-a-later-key.md) and [bug 3203](bug-3203-lists-hide-what-a-device-lacks.md) left it.
 
@@ -17,3 +17,12 @@ A tablet moves to a sponsor who is then revoked. Its old admin loses her store, 
 **What is left.** A device that knew the sponsor, and was away from the move until the fall, still calls its lists complete. It holds the same facts, in the same order, as if the tablet had never moved. To doubt there would make every device doubt, with none left to ask. The missing key is cut off. If a handover brings it back within 30 days with the word on its move, [the revoker is told](bug-4461-the-log-does-not-show-who-knew.md). The marked test is `test_and_one_that_was_away_between_the_move_and_the_fall`.
 
 **An independent check** ran late joiners after a revocation by a root, by a paper and from an urgent bundle: each doubted. A device that was enrolled below the fallen admin, and first caught up after its rescue, did not: it knew the sponsor from its own chain. One more cost: if an admin enrolls and revokes another between two meetings, every other device doubts, even a root, for as long as the first is trusted.
+
+## Every device doubts
+
+**Fixed.** The doubt that was rejected above is true: no device, not even her revoker, knows that it had all that an admin signed before she was revoked.
+So a list has the gap `cut_off` on every device once an admin whose scope overlaps the list's is revoked, and `later-keys` is never complete once any admin is. The guess from the order of the log is deleted, with `View::came_no_later`.
+
+The marked test passes unchanged. `test_whoever_caught_up_after_an_admin_fell_…` demanded no gap on the root and on an admin who was present. It now demands the gap on all three devices in the fallen admin's scope, and none in another.
+
+Cost: no refusal. After the first revocation of an admin, each `revoke` says for good that the device may have a new key, and the note no longer tells which device knows more. That is a loss: a note that always shows is soon overlooked.

@@ -1,6 +1,6 @@
 # Bug 4421: a whole device denies a listed member's subkey
 
-Status: open (wrong answer). A whole device denies a trusted key whose further enrollment as a listed member's subkey has not reached it. A flood in that member's team makes this last.
+Status: open (wrong answer). A key that is trusted already is also enrolled as the subkey of a listed member, by an earlier release, by a thief, by a sponsor who did not know it, or as a second sponsor's subkey. A device that lacks that enrollment denies the key for that team until it arrives, and a flood in that team makes this last. Give each subkey a fresh key, and revoke the flood's signer.
 
 **Found by** an independent check of the fix of bug 4201. **Open.** No fix of that bug bred it.
 
@@ -12,3 +12,11 @@ If the stolen admin of the member's team has filled that team, it lasts: the gat
 **Tried.** [To need the slots below the members](bug-4421-slots-for-whole-devices.patch), as a partial device does. The marked test then passes. But every device gets [bug 4201](bug-4201-a-full-member-stops-denials.md): one stolen tablet stops its team's denials, against promise 11. Not tried: to need those slots except where a subtree is full, which would leave only the flood's case.
 
 The marked test is `nor_does_a_whole_gate`.
+
+## The guard
+
+**Decided:** the denial of a removed member must not wait for news of other members' subkeys, so the variant above was not built. Instead every way to enroll refuses the role subkey for a key that the device holds as a root's, an admin's or a device's, also with `even_if_known` (`CallerError::MemberAsSubkey`). `a_members_key_is_not_enrolled_as_a_subkey_too` tests it.
+
+A second opinion asked whether a thief can block an honest subkey by enrolling it as a device. A consent names no role, so he can, but only as an admin to whom that key has consented, who can revoke it anyway.
+
+The rest stays open, with its marked test: a subkey of two devices, a subkey that is promoted, and any such enrollment that is signed without the guard. No verdict has changed.

@@ -1,6 +1,6 @@
 # Bug 5050: a bundle for more than 16 tablets silently lacked earlier keys
 
-Status: open (wrong yes). A bundle silently lacks a device's earlier keys if the facts on them cannot be read. No test shows it.
+Status: fixed
 
 **Found by** an independent check of the clients and the console. **Fixed.**
 
@@ -17,3 +17,10 @@ Status: open (wrong yes). A bundle silently lacks a device's earlier keys if the
 **Limit.** A device adds only the earlier keys that it holds and can read. A failed read is only logged: to refuse the bundle would keep the named revocations from leaving a failing disk.
 
 A second check reran the case, and exported thousands of revocations. It found [bug 5480](bug-5480-a-thief-stalls-exports.md).
+
+## A failed read
+
+**Fixed.** The export now names the keys whose search failed, in `unsearched`. The bundle is still made, with all that could be read. The program says so and gives the field, as does the API.
+In the bindings `bundle` returns only a text, so it throws `IncompleteBundle`, which holds that text: an app cannot overlook it, and no revocation is held up. To count those keys in `left_out` would have blamed the room.
+
+`a_bundle_has_the_earlier_key_or_says_that_a_read_failed` lets the reads fail from each one on in turn. The bindings' branch has no test, since they take only real folders.

@@ -1,6 +1,6 @@
 # Bug 5104: after a move failed on a full disk, the next request lacked the subkeys' revocations
 
-Status: open (wrong yes). A disk that fills up during a move fails it with the subkeys revoked, and a request carries only about four such revocations. No test shows it.
+Status: limit A. A device with more than about four subkeys moves, and its request has no room for all their revocations. Its sponsor trusts the others until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code.
 
 **Found by** an independent check of the operator's tools. **Fixed.**
 
@@ -15,3 +15,11 @@ Status: open (wrong yes). A disk that fills up during a move fails it with the s
 **Cost.** `MovePlan` has a new field, `revoked_subkeys`. A device that has revoked subkeys makes longer requests, within the same room of 1,024 bytes, which holds about four revocations. The rest still cross in a meeting. A disk that fills up after the check still fails the move with its subkeys revoked, but the next request has them.
 
 A second check reran the case, and moved a device with six subkeys nine times, to sponsors of this release and of 0.2.0 in turn. The first request was the longest, with 1,932 characters. An app whose key store failed after one of three revocations carried all three in its next request.
+
+## Room on the disk, and in the request
+
+**Fixed.** The file that checks for room is now kept, and the new secret is written into it (`NextKey`). It is not synced before, so that a file system which copies on write needs no second block. `test_a_disk_that_fills_up_meanwhile_…` fills a real tmpfs while `join` waits for its yes.
+
+`join` and `rescue` now name the revocations that the request has no room for, and print a bundle of them (`not_carried`). An app makes that with `Device.bundle` of the plan's subkeys.
+
+**The rest is limit A.** The sponsor gets the same request whether a further subkey was revoked or not. `test_the_request_alone_ends_them_all`, in `test_moving_without_room.py`, is marked.

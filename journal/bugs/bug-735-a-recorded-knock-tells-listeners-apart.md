@@ -1,6 +1,6 @@
 # Bug 735: a recorded knock tells apart two listeners without the secret
 
-Status: open (wrong answer). A replayed answer identifies a device. No test shows it.
+Status: open (security). A device lacks the members' secret, and its key store is locked or its app runs no maintenance. An outsider who has recorded an answer to its request can then recognise it, until it has signed again. No verdict changes. Give a new device its welcome, or let it meet its sponsor at once.
 
 **Found by:** an independent check, beside bug [734](bug-734-a-recorded-knock-tells-dialers-apart.md). It is older than the fix of bug 497.
 
@@ -29,3 +29,19 @@ A recorded *answer* still shows its addressee. A fresh reply key for each knock 
 
 The recorded answer was played to 16 dialers without the secret, in the library. Its addressee sent 1,094 more bytes, and the other 15 none. So the leak is real.
 It ended once that key was opened anew (no bytes), and after one meeting with a holder of the secret (178 bytes, like another device). The cost of a fresh reply key is only argued.
+
+## A new reply key after each link
+
+**Fixed** wherever the device can sign. A link takes the one request that is ready, and opens answers only with its key. Maintenance then signs the next, so no meeting waits for the signer, and the wire is unchanged.
+`a_recorded_answer_does_not_identify_the_device_that_it_was_for` plays an answer to a later link, while the first is still open and can still use it.
+
+| option | why not |
+| --- | --- |
+| remember the answers that were opened | The outsider replays the knock to a member, and gets a new answer for the same key |
+| a decoy handshake after an answer that does not open | The addressee has the secret afterwards and stops knocking, which shows |
+| a pool of requests signed ahead | An outsider drains it by calling |
+| open no answer with a used key, as a second opinion proposed | Even a stand-in comes in an answer, so such a link could swap no revocations. One call would cut a locked phone off |
+
+**What is left:** links that begin before the next request is signed share a key. That is milliseconds, unless the key store refuses. `nor_before_it_has_signed_its_next_request` is marked.
+
+Cost: one signature after each link, only while the device lacks the secret. An outsider can cause those.

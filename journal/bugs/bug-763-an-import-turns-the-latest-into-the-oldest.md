@@ -1,6 +1,6 @@
 # Bug 763: after an `import`, the urgent QR code has the oldest revocations
 
-Status: open (wrong answer). An urgent code can leave out the latest of a script's revocations if 256 by others reached the signer between two of them.
+Status: fixed
 
 **Found by:** a tester of the operator's tools.
 
@@ -49,3 +49,10 @@ A large import alone no longer does it: after 300 revocations the code has the l
 **Fixed.** It looks among the latest 256, and the marked test in `test_interrupted_run.py` passes unchanged. Signing costs up to 256 more reads. An unbounded search would let a flood hold up the signing of a revocation. So the dates can still begin again if more than that arrive between two of a run; the code names its keys, and `--key` chooses.
 
 That rest has the marked test `a_revocation_is_dated_after_the_last_however_many_others_came_between`. Keeping the last date in memory would not help a script that runs without a daemon, and was not built.
+
+## No search through others' revocations
+
+**Fixed.** A revocation of an admin or a device is stored with its signer's notice, and the index has each signer's notices apart. So the device reads its own last notice, whatever others have revoked since. The marked test passes unchanged.
+A file with the last date was the other option. It would fail on a full disk and be one more file, where the index needs nothing new. Cost: a scan of the index entries of its own notices.
+
+A signer that stores no notice, because it is cut off or its allowance is full, still has only the search of the latest 256. The code then names its keys and says how many it left out, as always.

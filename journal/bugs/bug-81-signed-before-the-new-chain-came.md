@@ -1,6 +1,6 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
-Status: open (loss). What was signed around a handover falls with the leaver after a wipe, or if a device with a second sponsor compacts before its new chain has come.
+Status: limit C. An admin enrolls keys or signs rosters while she is away during a handover, and her store is wiped before she has signed them again. They fall with the leaver, and those keys need a rescue. The only copy that could still count was on that disk, and the wiped device holds just what it would if she had signed nothing.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -55,3 +55,14 @@ What is left:
 
 - **A wipe.** What she signed while away was on that disk alone. The wiped device holds just what it would if she had signed nothing. Facts that peers had got are cut off, and to send those again would also send every revoked thief's flood. `test_a_wipe` is marked. The cure is a rescue.
 - A device that also has an ordinary second sponsor, and compacts after the leaver's revocation but before its new chain has come. It looks like any device whose stolen sponsor has fallen, which must be able to drop that flood. `test_a_compaction_under_a_second_sponsor_…` is marked.
+
+## A compaction under a second sponsor
+
+**Fixed.** The guess above was wrong: that device does not look like any other whose sponsor has fallen, because its cut-off chain has a consent to a trusted successor.
+A compaction now also keeps what a late copy needs while such a successor is on none of the device's live chains (`Chains::awaits_successor`). It keeps the consents of the unrevoked keys on its chains too, so that a second compaction decides alike.
+
+The marked test `test_a_compaction_under_a_second_sponsor_…` passes unchanged.
+
+Cost: if the successor never takes over, the device keeps its own cut-off facts and its teams' cut-off rosters for as long as that successor is trusted. Those are within the allowances, and change no verdict.
+
+**The wipe is limit C.** In one history she enrolls a tablet and is then wiped. In the other she signs nothing and is wiped. The disk is empty in both, and peers send the same, since nothing below a revoked key travels. `test_a_wipe` stays marked.

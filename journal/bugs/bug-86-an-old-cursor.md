@@ -1,6 +1,6 @@
 # Bug 86: a cursor from before a wipe, a restore or a repair was taken for good
 
-Status: open (wrong answer). One wrong cursor in 16 million is taken for a right one. No test shows it.
+Status: no bug: the strength of a checksum, which the manual states
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -37,3 +37,7 @@ An independent check kept a cursor across [45 pairs of faults](bug-85-an-old-hea
 
 A cursor is a number below 2^63 in the API and the bindings, and its position takes 39 bits. A longer check would break their callers, and only make the chance smaller.
 A test would need two stores whose checks collide. Nonces are secret and drawn at each start, so that takes about 5,000 stores on average, and 25,000 to be sure.
+
+## Decided
+
+Any checksum lets some wrong value pass. To lengthen this one would change every caller's type, for a chance of one in 16 million after a wipe, a restore or a repair. The manual states that chance where it describes cursors.

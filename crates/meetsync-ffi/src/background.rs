@@ -5,6 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use meetsync::platform::{Process, with_core_time};
+use meetsync::ticket::WholeRequest;
 use parking_lot::{Condvar, Mutex};
 
 use crate::error::{MeetsyncError, Result};
@@ -35,14 +36,16 @@ struct BellState {
 }
 
 impl Background {
-    pub fn start(device: &meetsync::Device) -> Result<Self> {
+    /// `request` is the one that the device's key has made, in case the disk has not taken it.
+    pub fn start(device: &meetsync::Device, mut request: Option<WholeRequest>) -> Result<Self> {
         let bell = Bell { opener: Process::current(), state: Mutex::default(), rung: Condvar::new() };
         let background = Self { bell: Arc::new(bell), threads: Mutex::default() };
         let bell = background.bell.clone();
         device.on_change(move || bell.ring());
         let check_at = device.put_off_copy_check().map(|wait| Instant::now() + wait);
         for number in 0..MAINTAINERS {
-            let (device, follower) = (device.clone(), (number == 0).then(Follower::default));
+            let follower = (number == 0).then(|| Follower { request: request.take(), ..Follower::default() });
+            let device = device.clone();
             background.spawn("meetsync-store", move |bell| maintain(&device, bell, follower, check_at))?;
         }
         Ok(background)
@@ -110,11 +113,12 @@ impl Bell {
     }
 }
 
-/// Follows handovers and signs bulletins after each change. A peer can cause any number of those, so it rests in between.
+/// Follows handovers, signs bulletins and passes on earlier keys after each change. A peer can cause any number of those, so it rests in between.
 #[derive(Default)]
 struct Follower {
     rings_seen: u64,
     rests_until: Option<Instant>,
+    request: Option<WholeRequest>,
 }
 
 impl Follower {
@@ -126,15 +130,26 @@ impl Follower {
         if self.rests_until.is_some_and(|end| end > Instant::now()) {
             return self.rests_until;
         }
-        let ((), used) = with_core_time(|| sign_what_is_due(device));
-        *self = Self { rings_seen: rings, rests_until: Some(Instant::now() + used * REST_PER_WORK) };
+        let ((), used) = with_core_time(|| self.sign_what_is_due(device));
+        (self.rings_seen, self.rests_until) = (rings, Some(Instant::now() + used * REST_PER_WORK));
         None
     }
-}
 
-fn sign_what_is_due(device: &meetsync::Device) {
-    if let Err(error) = device.follow_handovers().and(device.sign_bulletins()) {
-        tracing::debug!(%error, "could not follow a handover or sign a bulletin, and will try again after the next change");
+    fn sign_what_is_due(&mut self, device: &meetsync::Device) {
+        let signed = device
+            .follow_handovers()
+            .and(device.sign_bulletins())
+            .and(device.pass_on_earlier_keys_of_revoked());
+        if let Err(error) = signed.and(self.pass_on_earlier_keys(device)) {
+            tracing::debug!(%error, "could not sign what was due, and will try again after the next change");
+        }
+    }
+
+    fn pass_on_earlier_keys(&mut self, device: &meetsync::Device) -> Result<bool, meetsync::Error> {
+        if self.request.is_none() {
+            self.request = device.saved_request()?;
+        }
+        self.request.as_ref().map_or(Ok(false), |request| device.pass_on_earlier_keys(request))
     }
 }
 
@@ -158,8 +173,8 @@ fn maintain(
         }
     }
     // A bulletin is due only until the device is closed, and not at its next start.
-    if follower.is_some() {
-        sign_what_is_due(device);
+    if let Some(follower) = &mut follower {
+        follower.sign_what_is_due(device);
     }
     // An app may never keep the device open for longer than one question takes.
     device.prepare_to_stop();

@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use meetsync::fact::{self, Consent, FactId, Guardians, Key, SecretKey, SignError, Signature};
 use meetsync::platform::{Entropy, SystemEntropy};
+use meetsync::ticket::WholeRequest;
+use parking_lot::Mutex;
 use zeroize::Zeroizing;
 
 use crate::error::{AppError, MeetsyncError, Result};
 
 /// An Ed25519 key that the app holds. It signs twice when a device opens and once for each thing that the
-/// app asks to have signed, on the calling thread, and never during a meeting.
+/// app asks to have signed, on the calling thread. A background thread signs bulletins, copies after a handover, the
+/// device's earlier keys, and a new request after each link while the members' secret is missing. No meeting waits for it.
 #[uniffi::export(with_foreign)]
 pub trait KeyStore: Send + Sync {
     /// The 32 bytes of the public key.
@@ -20,7 +23,10 @@ pub trait KeyStore: Send + Sync {
 
 /// The key of a device.
 #[derive(uniffi::Object)]
-pub struct Signer(pub(crate) Arc<dyn fact::Signer>);
+pub struct Signer(pub(crate) Arc<dyn fact::Signer>, pub(crate) LastRequest);
+
+/// The request with which this key has taken another's place, if this object has made one. Opening a device saves it.
+type LastRequest = Mutex<Option<WholeRequest>>;
 
 /// A new secret for `Signer.from_seed`. The app must keep it, and keep it secret.
 #[uniffi::export]
@@ -35,7 +41,7 @@ impl Signer {
     pub fn from_seed(seed: Vec<u8>) -> Result<Self> {
         let seed = Zeroizing::new(seed);
         let seed = seed[..].try_into().map_err(|_| MeetsyncError::invalid("a seed must be 32 bytes"))?;
-        Ok(Self(Arc::new(SecretKey::from_seed(seed))))
+        Ok(Self(Arc::new(SecretKey::from_seed(seed)), LastRequest::default()))
     }
 
     /// A key whose secret never enters this library.
@@ -45,7 +51,7 @@ impl Signer {
         let key = key.try_into().map_err(|_| {
             SignError::KeyStore("its public key is not 32 bytes; give the raw Ed25519 key".into())
         })?;
-        Ok(Self(Arc::new(Delegated { key: Key(key), store })))
+        Ok(Self(Arc::new(Delegated { key: Key(key), store }), LastRequest::default()))
     }
 
     pub fn key(&self) -> Key {

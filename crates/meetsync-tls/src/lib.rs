@@ -14,10 +14,10 @@
 //! ```
 //!
 //! The question is asked when the key is shown, and again until the last record of the handshake. It may wait for the
-//! disk. A connection that is open stays open when its key is revoked, so ask again about its [`peer_key`] before each
-//! thing that matters.
+//! disk. Give each connection to [`OpenConnections`], which ends it once its key is revoked.
 
 mod last_record;
+mod open_connections;
 mod own_key;
 mod verifier;
 
@@ -30,6 +30,8 @@ use rustls::crypto::CryptoProvider;
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, ServerConfig};
+
+pub use open_connections::{OpenConnections, Watch};
 
 /// How the `SubjectPublicKeyInfo` of every Ed25519 key begins (RFC 8410). The key follows.
 const ED25519_INFO: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];

@@ -30,6 +30,12 @@ pub struct AccessQuery {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MustDisconnect {
+    /// False is no permission, and lets nobody in.
+    pub must_disconnect: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewChallenge {
     pub challenge: Challenge,
 }

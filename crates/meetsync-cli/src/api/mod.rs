@@ -23,7 +23,7 @@ use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-pub use access::{AccessQuery, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify};
+pub use access::{AccessQuery, Decision, Hex, MustDisconnect, NewChallenge, SignedRequest, ToSign, ToVerify};
 pub use browsing::{ConsoleLink, ConsoleRequest, Nicknames, SearchQuery};
 pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};

@@ -11,6 +11,11 @@ impl Client {
         self.get("/v1/access", query)
     }
 
+    /// Whether the open connections of `key` must end. It works when stale.
+    pub fn must_disconnect(&mut self, key: meetsync::fact::Key) -> Result<bool> {
+        Ok(self.get::<api::MustDisconnect>("/v1/must-disconnect", api::KeyQuery { key })?.must_disconnect)
+    }
+
     pub fn challenge(&mut self) -> Result<Challenge> {
         Ok(self.post::<api::NewChallenge>("/v1/challenges", ())?.challenge)
     }

@@ -56,7 +56,7 @@ fn a_request_is_let_in_once_and_not_after_its_key_is_revoked() {
     assert_eq!(ana.error(&["challenge"]), "no_answer");
 }
 
-fn ssh_key(device: &Device) -> String {
+pub fn ssh_key(device: &Device) -> String {
     text(&device.ok(&["key"])["ssh"])
 }
 

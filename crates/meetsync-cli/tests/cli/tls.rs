@@ -16,7 +16,7 @@ use crate::harness::{Daemon, Device};
 
 const TEAM: &str = "north/team-17";
 
-fn meet(device: &meetsync::Device, peer: &Daemon) {
+pub fn meet(device: &meetsync::Device, peer: &Daemon) {
     let (mut link, mut session) =
         (TcpStream::connect(&peer.address).unwrap(), device.meet(Side::Dialer).unwrap());
     let mut buffer = [0; 4096];

@@ -101,7 +101,13 @@ impl Device {
         )?)
     }
 
-    /// The same, for a key that has been proved in some other way.
+    /// Whether the open connections of `key`, which was let in earlier, must end: it is revoked or cut off. It works when
+    /// stale, and false lets nobody in. Ask when a connection opens, after each event, and every few seconds.
+    pub fn must_disconnect(&self, key: Key) -> Result<bool> {
+        Ok(self.inner()?.must_disconnect(&key)?)
+    }
+
+    /// As `verify_request`, for a key that has been proved in some other way.
     #[uniffi::method(default(need = None, news_within = None))]
     pub fn check_access(
         &self,

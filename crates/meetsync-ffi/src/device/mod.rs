@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result, check_process};
 use crate::subscription::Watchers;
+use crate::tickets::joining::save_request;
 use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
@@ -59,7 +60,7 @@ impl Device {
         let identity = credentials::identity(&signer, &credentials)?;
         let (platform, settings) = (platform(&folder, &settings)?, Settings::resolve(settings));
         let report = &mut provision::reporting_to(progress);
-        Self::start(meetsync::Device::open_with_progress(platform, identity, settings, report)?)
+        Self::start(&signer, meetsync::Device::open_with_progress(platform, identity, settings, report)?)
     }
 
     /// As `open`, for the first start of a fresh key, in an empty folder. Such a device cannot have forgotten a
@@ -73,11 +74,10 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = credentials::identity(&signer, &credentials)?;
-        Self::start(meetsync::Device::join(
-            platform(&folder, &settings)?,
-            identity,
-            Settings::resolve(settings),
-        )?)
+        Self::start(
+            &signer,
+            meetsync::Device::join(platform(&folder, &settings)?, identity, Settings::resolve(settings))?,
+        )
     }
 
     /// As `join`, for a fresh key that has answered `invitation` and has no credentials yet. It gets them when
@@ -90,11 +90,10 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = invitation.identity(&signer);
-        Self::start(meetsync::Device::join(
-            platform(&folder, &settings)?,
-            identity,
-            Settings::resolve(settings),
-        )?)
+        Self::start(
+            &signer,
+            meetsync::Device::join(platform(&folder, &settings)?, identity, Settings::resolve(settings))?,
+        )
     }
 
     /// As `open`, for the later starts of a key that still has no credentials, and for a rescued device, which
@@ -112,11 +111,10 @@ impl Device {
             let old = credentials::decode(&old)?;
             identity.members_secret = old.members_secret.filter(|_| old.charter == identity.charter);
         }
-        Self::start(meetsync::Device::open(
-            platform(&folder, &settings)?,
-            identity,
-            Settings::resolve(settings),
-        )?)
+        Self::start(
+            &signer,
+            meetsync::Device::open(platform(&folder, &settings)?, identity, Settings::resolve(settings))?,
+        )
     }
 
     /// Founds a network in an empty folder, with this key and `other_roots` as its roots. `quorum` of the
@@ -138,7 +136,7 @@ impl Device {
         let charter = charter.sign(&*signer.0, platform.clock.date())?;
         let identity =
             Identity { signer: signer.0.clone(), charter, chain: Vec::new(), members_secret: Some(secret) };
-        Self::start(meetsync::Device::found(platform, identity, Settings::resolve(settings))?)
+        Self::start(&signer, meetsync::Device::found(platform, identity, Settings::resolve(settings))?)
     }
 
     pub fn key(&self) -> Key {
@@ -199,8 +197,10 @@ impl Device {
 }
 
 impl Device {
-    fn start(device: meetsync::Device) -> Result<Self> {
-        let background = Background::start(&device)?;
+    fn start(signer: &Signer, device: meetsync::Device) -> Result<Self> {
+        let request = signer.1.lock().clone();
+        request.iter().for_each(|request| save_request(&device, request));
+        let background = Background::start(&device, request)?;
         Ok(Self {
             key: device.key(),
             network: device.network(),

@@ -108,6 +108,13 @@ impl Device {
     }
 }
 
+/// A full or failing disk must not hold up a rescue.
+pub(crate) fn save_request(device: &meetsync::Device, request: &WholeRequest) {
+    if let Err(error) = device.save_request(request) {
+        tracing::warn!(%error, "could not save the request; give it to `pass_on_earlier_keys` after the next start");
+    }
+}
+
 impl Invitation {
     /// All that a key knows of itself until it has met its sponsor.
     pub(crate) fn identity(&self, signer: &Signer) -> Identity {
@@ -125,7 +132,8 @@ impl Signer {
     /// Answers an invitation, agreeing for good to `guardians`. Like `consent`, it is only for a fresh key. For a
     /// move or a rescue, show `Device.plan_move` first. Then give the `old` key, the `last_request` that this made, and
     /// the `device` itself, still open, whose subkeys this revokes. Save the new key with its request, and erase the old.
-    /// Then open the same folder with `Device.open_invited`: only that holds all those revocations.
+    /// Then open the same folder with `Device.open_invited`. The request has room for about four of those revocations, so
+    /// show the sponsor `Device.bundle` of the plan's `subkeys` too, unless the two meet at once.
     /// Without the device it needs `last_request`, and the old key counts as an admin's, which needs a revocation of its own.
     // `give_up_key`: off by default, since an erased secret is gone for good. It goes on despite the plan's risks (no
     // gain to measure): use it once the user has seen them. See journal/decisions/one-secret.md.
@@ -170,8 +178,11 @@ impl Signer {
             )?;
             // A key store may refuse, or take any time while meetings go on. So the revocations come last, by a new plan.
             if let Some(device) = device {
-                whole.carry(&device.revoke_subkeys(plan(&device)?)?);
+                let plan = plan(&device)?;
+                save_request(&device.inner()?, &whole);
+                whole.carry(&device.revoke_subkeys(plan)?);
             }
+            *self.1.lock() = Some(whole.clone());
         }
         Ok(whole.to_text())
     }
@@ -237,10 +248,15 @@ impl Device {
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 
-    /// Tells the admins of this device's trusted earlier keys, if no sponsor has. After a move or a rescue, call it at each
-    /// start and after meetings, with the request that its key has made. It says whether it has signed.
+    /// Tells the admins of this device's trusted earlier keys, if no sponsor has, and says whether it has signed. The device
+    /// does that by itself, from the request that is saved in its folder. Call it with the request that its key has made if the
+    /// folder may lack that: after a wipe, or after a move that was made without the open device, or by release 0.2.0.
     pub fn pass_on_earlier_keys(&self, last_request: String) -> Result<bool> {
-        Ok(self.inner()?.pass_on_earlier_keys(&WholeRequest::read(&last_request)?)?)
+        let (device, last) = (self.inner()?, WholeRequest::read(&last_request)?);
+        if last.request.consent.key == self.key() {
+            save_request(&device, &last);
+        }
+        Ok(device.pass_on_earlier_keys(&last)?)
     }
 
     /// What would end if this device took a new key for that invitation. `last_request` is the one that its key has made.

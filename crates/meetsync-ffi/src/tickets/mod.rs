@@ -1,6 +1,6 @@
 //! The `meetsync-…:` texts that people carry between devices, the same as the program reads and prints.
 
-mod joining;
+pub(crate) mod joining;
 mod revoking;
 
 pub use joining::{Invitation, Request};

@@ -17,7 +17,7 @@ use crate::failure::{Exit, Failure, Result};
 use crate::{input, output};
 
 /// A daemon that hangs must not keep sshd from trying other ways to log in.
-const SSHD_TIMEOUT: Duration = Duration::from_secs(10);
+pub const SSHD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn challenge(context: &Context) -> Result<Exit> {
     let challenge = daemon(context).challenge()?;
@@ -109,7 +109,7 @@ pub fn authorized_keys(
 }
 
 /// Sends one line to syslog (RFC 3164), with the facility and the level of sshd's own.
-fn log(socket: &Path, line: &str) -> io::Result<()> {
+pub fn log(socket: &Path, line: &str) -> io::Result<()> {
     const AUTH_INFO: u8 = 4 * 8 + 6;
     let sender = UnixDatagram::unbound()?;
     sender.set_nonblocking(true)?;
@@ -119,7 +119,7 @@ fn log(socket: &Path, line: &str) -> io::Result<()> {
 
 /// A client of the running daemon only. A device that this command opened itself would be stale, and would
 /// forget its challenges. Nor should a stranger at sshd's port be able to take the folder's lock.
-fn daemon(context: &Context) -> Client {
+pub fn daemon(context: &Context) -> Client {
     Client::new(context.folder.path())
 }
 

@@ -47,7 +47,10 @@ pub async fn pass_on_earlier_keys(node: Arc<Node>) {
 
 /// The same once, before a command's meeting, since the device may never run a daemon.
 pub async fn pass_on_earlier_keys_now(node: Arc<Node>) {
-    let pass_on = move || request_with_earlier_keys(&node).map(|last| name_earlier_keys(&node.device, &last));
+    let pass_on = move || {
+        request_with_earlier_keys(&node).iter().for_each(|last| name_earlier_keys(&node.device, last));
+        name_earlier_keys_of_revoked(&node.device);
+    };
     _ = threads::run(pass_on).await;
 }
 
@@ -63,12 +66,19 @@ fn name_earlier_keys(device: &Device, last: &WholeRequest) {
     }
 }
 
+fn name_earlier_keys_of_revoked(device: &Device) {
+    if let Err(error) = device.pass_on_earlier_keys_of_revoked() {
+        tracing::debug!(%error, "could not name a revoked device's earlier keys, and will try again");
+    }
+}
+
 fn sign_what_is_due(device: &Device) {
     match device.follow_handovers() {
         Ok(0) => {}
         Ok(facts) => tracing::info!(facts, "signed again under the chain that a handover has given"),
         Err(error) => tracing::debug!(%error, "could not follow a handover, and will try again"),
     }
+    name_earlier_keys_of_revoked(device);
     match device.sign_bulletins() {
         Ok(signed) => signed.iter().for_each(|fact| tracing::info!(id = %fact.id(), "signed a bulletin")),
         Err(error) => tracing::debug!(%error, "could not sign a bulletin, and will try again"),

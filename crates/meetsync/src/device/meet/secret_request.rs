@@ -19,6 +19,10 @@
 //! Any other request gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by making or replaying a request.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
 use zeroize::Zeroizing;
 
 use crate::device::Device;
@@ -43,12 +47,28 @@ const NOT_GIVEN: &str = "this device does not have the members' secret yet, and 
 const NOT_KNOWN: &str = "the peer does not have the members' secret yet, and this device does not know the peer's \
     key as trusted; let the peer meet the device that enrolled it, or accept a welcome from that";
 
-/// The request and the stand-in answer of a device without the secret. They are signed at the start, so that
+/// The next request and the stand-in answer of a device without the secret. They are signed ahead, so that
 /// no meeting needs the signer.
 pub(in crate::device) struct SecretRequester {
-    reply_key: Opener,
-    request: Vec<u8>,
+    next_request: Mutex<Arc<Request>>,
+    /// A link has sent the next request, and maintenance has not yet begun to replace it.
+    is_request_used: AtomicBool,
     stand_in: StandIn,
+}
+
+/// A signed request, and the key that opens its answer. If that key served a later link too, a recorded answer would open
+/// there, and so identify the device.
+struct Request {
+    reply_key: Opener,
+    signed: Vec<u8>,
+}
+
+impl Request {
+    fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Arc<Self>, SignError> {
+        let reply_key = Opener::from_bytes(seed);
+        let Recipient(reply_to) = reply_key.recipient();
+        Ok(Arc::new(Self { signed: signed(signer, network, Purpose::SecretRequest, &reply_to)?, reply_key }))
+    }
 }
 
 /// A secret to meet under in place of the members', and the signed answer that gives it.
@@ -85,11 +105,42 @@ fn signed(
 
 impl SecretRequester {
     pub fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Self, SignError> {
-        let reply_key = Opener::from_bytes(seed);
-        let Recipient(reply_to) = reply_key.recipient();
-        let request = signed(signer, network, Purpose::SecretRequest, &reply_to)?;
+        let next_request = Request::new(signer, network, seed)?.into();
         let secret = blake3::derive_key("meetsync 2 stand-in", &seed);
-        Ok(Self { reply_key, request, stand_in: StandIn::new(signer, network, Purpose::StandIn, secret)? })
+        let stand_in = StandIn::new(signer, network, Purpose::StandIn, secret)?;
+        Ok(Self { next_request, is_request_used: AtomicBool::new(false), stand_in })
+    }
+
+    /// The request for a link. Until maintenance has replaced it, other links get the same: without one they could not
+    /// even swap revocations.
+    fn take_request(&self, device: &Device) -> Arc<Request> {
+        let request = self.next_request.lock().clone();
+        self.is_request_used.store(true, Ordering::Release);
+        device.store().notify();
+        request
+    }
+}
+
+impl Device {
+    pub(in crate::device) fn needs_new_secret_request(&self) -> bool {
+        self.members_secret().is_none()
+            && self.0.secret_requester.as_ref().is_some_and(|it| it.is_request_used.load(Ordering::Acquire))
+    }
+
+    /// Replaces a request that has been sent, and says whether it has tried. After a failure the next link makes it due again.
+    pub(in crate::device) fn renew_secret_request(&self) -> bool {
+        let Some(requester) =
+            self.0.secret_requester.as_ref().filter(|it| {
+                self.members_secret().is_none() && it.is_request_used.swap(false, Ordering::AcqRel)
+            })
+        else {
+            return false;
+        };
+        match self.seed().and_then(|seed| Ok(Request::new(&*self.0.identity.signer, self.network(), seed)?)) {
+            Ok(request) => *requester.next_request.lock() = request,
+            Err(error) => tracing::debug!(%error, "could not sign a new request for the members' secret"),
+        }
+        true
     }
 }
 
@@ -99,6 +150,8 @@ pub(super) struct Prelude {
     stage: PreludeStage,
     received: Vec<u8>,
     unsent: Option<Vec<u8>>,
+    /// What this side has sent, if it has asked for the secret.
+    request: Option<Arc<Request>>,
     /// The bytes sent outside the meeting, for the report.
     pub bytes_sent: u64,
     /// The secret that either side gave in answer to the request. The meeting is keyed with it.
@@ -141,6 +194,7 @@ impl Prelude {
             stage,
             received: Vec::new(),
             unsent: None,
+            request: None,
             bytes_sent: 0,
             secret: None,
             is_giver_unknown: false,
@@ -248,10 +302,10 @@ impl Prelude {
     }
 
     fn ask_for_secret(&mut self, device: &Device) {
-        let seal = |secret_requester: &SecretRequester| {
-            network_key(device).recipient().seal(&secret_requester.request, device.seed().ok()?)
-        };
-        self.unsent = device.0.secret_requester.as_ref().and_then(seal).map(after_marker);
+        let seal =
+            |request: &Request| network_key(device).recipient().seal(&request.signed, device.seed().ok()?);
+        self.request = device.0.secret_requester.as_ref().map(|requester| requester.take_request(device));
+        self.unsent = self.request.as_deref().and_then(seal).map(after_marker);
         self.stage = if self.has_unsent() { PreludeStage::AwaitingAnswer } else { self.turned_away() };
     }
 
@@ -288,7 +342,8 @@ impl Prelude {
     fn read_answer(&mut self, device: &Device) -> Option<PreludeStage> {
         let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
         let answer = self.take_after_marker(start, ANSWER_BYTES)?;
-        let Some((gift, secret, is_known)) = take_answer(device, &answer) else {
+        let taken = self.request.as_ref().and_then(|request| take_answer(device, request, &answer));
+        let Some((gift, secret, is_known)) = taken else {
             // The dialer waits for a token.
             self.unsent = self.has_asked_back.then(|| vec![0; blake3::OUT_LEN]).or(self.unsent.take());
             return Some(self.answer_if_asked_back(device, &answer));
@@ -388,8 +443,8 @@ fn secret_to_give(device: &Device, asker: &Key) -> Option<(Gift, MembersSecret, 
 }
 
 /// The secret in an answer, and whether that surely comes from a member. The device keeps it only if it is the members'.
-fn take_answer(device: &Device, answer: &[u8]) -> Option<(Gift, MembersSecret, bool)> {
-    let plaintext = device.0.secret_requester.as_ref()?.reply_key.open(answer)?;
+fn take_answer(device: &Device, request: &Request, answer: &[u8]) -> Option<(Gift, MembersSecret, bool)> {
+    let plaintext = request.reply_key.open(answer)?;
     if let Some(secret) = MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
         return Some((Gift::ToGoOn, device.0.members_secret.get_or_init(|| secret).clone(), true));
     }

@@ -5,11 +5,11 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
-use crate::fact::{Body, Fact, Key};
+use crate::fact::{Body, Fact, Key, Role};
 use crate::store::Subtree;
 use crate::ticket::WholeRequest;
 pub use crate::trust::earlier_keys::EarlierKey;
-use crate::trust::earlier_keys::{MAX_READ_REVOKED, Word, WordIndex};
+use crate::trust::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, Word, WordIndex};
 use crate::trust::{Findings, Holdings, Trust};
 
 /// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
@@ -97,6 +97,22 @@ impl Device {
         self.keep_all(&[self.sign(grant.id, body)?]).map(|()| true)
     }
 
+    /// Passes on the trusted earlier keys that a revoked device, which this one has enrolled, had named by itself.
+    /// [`Device::revoke`] does the same, so this is for the revocations that others sign. An admin's device calls it after
+    /// the store has changed.
+    pub fn pass_on_earlier_keys_of_revoked(&self) -> Result<(), Error> {
+        let trust = self.trust()?;
+        let grants = trust.live_grants(&self.key())?.into_iter().filter(|grant| grant.role == Role::Admin);
+        for own in grants.map(|grant| grant.subtree()).unique() {
+            for key in trust.view().children_with_kinds(&own, MAX_READ_EACH)? {
+                if trust.is_revoked(&key)? {
+                    self.repeat_word_of(key)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Signs again what the device with the `revoked` key, below this one, has said of its own earlier keys, unless a live
     /// fact says so already. The revocation has cut off the original, which therefore no longer travels.
     pub(in crate::device) fn repeat_word_of(&self, revoked: Key) -> Result<(), Error> {
@@ -107,7 +123,8 @@ impl Device {
             let Some(word) = Word::read(fact.body()).filter(|_| is_true(&trust, &fact)) else { continue };
             let own = grant.chain.up_to(depth + 1);
             if trust.is_live(&grant.chain)?
-                && names_a_trusted_key(&trust, &word, &[grant.chain.clone(), own.clone()])?
+                && names_a_trusted_key(&trust, &word, std::slice::from_ref(&grant.chain))?
+                && !may_have_said(&trust, &own, &word)?
             {
                 let via = self.kept_grant(&trust, |grant| grant.subtree() == own)?;
                 let body = word.into_body(&trust)?;
@@ -160,6 +177,18 @@ fn names_a_trusted_key(trust: &Trust, word: &Word, others: &[Subtree]) -> Result
         }
     }
     Ok(false)
+}
+
+/// Whether `signer` has a word on the same keys, or more words than are read.
+fn may_have_said(trust: &Trust, signer: &Subtree, word: &Word) -> Result<bool, Error> {
+    let keys = |word: &Word| (word.new_key(), word.steps().iter().map(|step| step.proof.old).collect_vec());
+    let positions = Word::positions(trust.view(), signer)?;
+    for at in &positions {
+        if Word::read(trust.view().read(*at)?.fact.body()).is_some_and(|said| keys(&said) == keys(word)) {
+            return Ok(true);
+        }
+    }
+    Ok(positions.len() >= MAX_READ_EACH)
 }
 
 /// The first word on its own earlier keys by the last key of `revoked`, among the few that a search still reads.

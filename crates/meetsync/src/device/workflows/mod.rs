@@ -8,3 +8,4 @@ pub(super) mod moving;
 pub(super) mod requests;
 mod revoked_here;
 pub(crate) mod rosters;
+mod saved_requests;

@@ -70,7 +70,7 @@ impl Device {
     /// Call it once `key` is revoked. It writes only what the revocation does not show.
     pub(in crate::device) fn note_revoked_here(&self, key: Key) -> Result<(), Error> {
         let later_keys = self.moves_known(key)?;
-        let _turn = self.0.noting_revoked.lock();
+        let _turn = self.0.writing_notes.lock();
         let mut revoked = RevokedHere::of(self);
         if later_keys.is_empty() && revoked.signed_on(&self.store().view()?, &key)?.is_some() {
             return Ok(());

@@ -1,11 +1,14 @@
 //! A device's earlier keys are shown to those above them, revoked only when a person asks, and cut no team off.
 
+use std::sync::Arc;
+
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, KeyUse, RescueProof, Role};
 use meetsync::platform::work;
 use meetsync::ticket::{Request, WholeRequest};
 use meetsync::{CallerError, Error, MoveRisk, Standing, Terms, WhenStale};
+use meetsync_admin::{DeviceExt, UrgentChoice};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::{Member, roots, scope};
+use meetsync_testkit::{FaultyDisk, Member, key, roots, scope};
 
 use crate::support::{Phone, settings};
 
@@ -318,4 +321,118 @@ fn so_does_one_that_stops_in_a_long_row_of_keys() {
         assert_eq!(earlier.is_complete, earlier.to_end.len() + earlier.left.len() == moves);
         assert_eq!(earlier.is_complete, moves < 10);
     }
+}
+
+/// Sam has enrolled a tablet's new key without its trail, and the tablet has then named its old key itself. Returns what
+/// the old key's admin is offered, if she hears of all that only after `revoker` has revoked the new key.
+fn offered_after_revocation_by(
+    revoker: impl Fn([&Member; 2]) -> &Member,
+    has_word_arrived: bool,
+) -> Vec<Key> {
+    let [root, ..] = roots();
+    let [alma, sam] = ["alma", "sam"].map(|name| root.enroll(name, Role::Admin, name));
+    let (old, new) = (alma.enroll("old", Role::Device, "alma"), sam.enroll("new", Role::Device, "sam"));
+    let enrollments = [&alma, &sam, &old, &new].map(Member::enrollment);
+    let [tablet, revoker, alma] =
+        [&new, revoker([&root, &sam]), &alma].map(|owner| Phone::caught_up(owner).holding(&enrollments));
+    assert!(tablet.pass_on_earlier_keys(&request(&sam, &[&old, &new], KeyUse::Member)).unwrap());
+    if has_word_arrived {
+        meet(&tablet, &revoker);
+    }
+    revoker.revoke(&revoker.plan_revocation(new.key()).unwrap(), Vec::new()).unwrap();
+    meet(&alma, &revoker);
+    Vec::from_iter(alma.replaced_keys().unwrap().keys.iter().map(|one| one.key))
+}
+
+#[test]
+fn whoever_revokes_a_device_from_above_passes_on_the_earlier_key_that_it_has_named() {
+    assert_eq!(offered_after_revocation_by(|[_, sponsor]| sponsor, true), [key("old")]);
+    assert_eq!(offered_after_revocation_by(|[root, _]| root, true), [key("old")]);
+}
+
+#[test]
+fn so_does_its_sponsor_once_if_another_has_revoked_it() {
+    let [root, ..] = roots();
+    let [alma, sam] = ["alma", "sam"].map(|name| root.enroll(name, Role::Admin, name));
+    let (old, new) = (alma.enroll("old", Role::Device, "alma"), sam.enroll("new", Role::Device, "sam"));
+    let enrollments = [&alma, &sam, &old, &new].map(Member::enrollment);
+    let [tablet, sponsor, alma] =
+        [&new, &sam, &alma].map(|owner| Phone::caught_up(owner).holding(&enrollments));
+    assert!(tablet.pass_on_earlier_keys(&request(&sam, &[&old, &new], KeyUse::Member)).unwrap());
+    meet(&tablet, &sponsor);
+    let facts_signed = || {
+        let before = sponsor.status().unwrap().facts;
+        sponsor.wait(std::time::Duration::from_secs(1));
+        sponsor.pass_on_earlier_keys_of_revoked().unwrap();
+        sponsor.status().unwrap().facts - before
+    };
+    assert_eq!(facts_signed(), 0);
+    sponsor.add(&[root.revoke(&new)]);
+    assert_eq!([facts_signed(), facts_signed()], [1, 0]);
+    meet(&alma, &sponsor);
+    assert_eq!(Vec::from_iter(alma.replaced_keys().unwrap().keys.iter().map(|one| one.key)), [old.key()]);
+}
+
+#[test]
+#[should_panic(expected = "nobody names the old key")] // Known issue: bug 3384.
+fn also_if_its_word_had_not_reached_the_revoker() {
+    assert_eq!(
+        offered_after_revocation_by(|[_, sponsor]| sponsor, false),
+        [key("old")],
+        "nobody names the old key"
+    );
+}
+
+#[test]
+fn a_bundle_has_the_earlier_key_or_says_that_a_read_failed() {
+    let [root, ..] = roots();
+    let (old, new) = (root.enroll("old", Role::Device, "n"), Member::without_chain("new", &root.charter));
+    let disk = FaultyDisk::new(fastrand::Rng::with_seed(1));
+    let mut phone = Phone::on(Arc::new(disk.clone()), &root, settings()).holding(&[old.enrollment()]);
+    let whole = request(&root, &[&old, &new], KeyUse::Member);
+    phone.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway).unwrap();
+    for key in [new.key(), old.key()] {
+        phone.revoke(&phone.plan_revocation(key).unwrap(), Vec::new()).unwrap();
+    }
+    let (choice, mut said_so) = (UrgentChoice { keys: vec![new.key()], ..Default::default() }, 0);
+    for reads in 0.. {
+        phone = phone.restart();
+        let failed = disk.failed_reads();
+        disk.time_out(reads, usize::MAX);
+        let export = phone.export_urgent(&choice);
+        disk.stop_failing();
+        let Ok(export) = export else { continue };
+        if disk.failed_reads() == failed {
+            assert_eq!((export.revoked, export.unsearched), (vec![new.key(), old.key()], vec![]));
+            break;
+        }
+        assert!(export.revoked.contains(&old.key()) || export.unsearched == [new.key()]);
+        said_so += export.unsearched.len();
+    }
+    assert!(said_so > 0);
+}
+
+#[test]
+fn a_members_key_is_not_enrolled_as_a_subkey_too() {
+    let [root, ..] = roots();
+    let tablet = root.enroll("tablet", Role::Device, "n");
+    let (admin, app) = (root.enroll("admin", Role::Admin, "s"), tablet.enroll("app", Role::Subkey, "n"));
+    let (cut_off, sponsor) =
+        (admin.enroll("cut off", Role::Device, "s"), root.enroll("sponsor", Role::Admin, "e"));
+    let other_admin = root.enroll("other", Role::Admin, "w");
+    let enrollments = [&tablet, &admin, &app, &cut_off, &other_admin].map(Member::enrollment);
+    let phone = Phone::caught_up(&sponsor).holding(&enrollments).holding(&[root.revoke(&admin)]);
+    let enroll = |member: &Member, role| {
+        let consent =
+            Consent::sign(&member.secret, root.charter.id(), sponsor.key(), Guardians::default()).unwrap();
+        phone.enroll_with(consent, Terms { even_if_known: true, ..Terms::new(role) }, WhenStale::SignAnyway)
+    };
+    for member in [&root, &other_admin, &tablet, &cut_off] {
+        let refusal = enroll(member, Role::Subkey);
+        assert!(
+            matches!(refusal, Err(Error::Caller(CallerError::MemberAsSubkey(key))) if key == member.key())
+        );
+    }
+    enroll(&app, Role::Subkey).unwrap();
+    enroll(&tablet, Role::Device).unwrap();
 }

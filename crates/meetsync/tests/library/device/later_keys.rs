@@ -30,7 +30,11 @@ fn only_one_that_the_old_key_has_signed_for_is_named_also_by_a_fallen_sponsor() 
     ];
     let phone = phone.holding(&facts).holding(&[root.revoke(&region)]);
     let later = phone.later_keys(old.key()).unwrap();
-    assert_eq!((later.keys, later.is_complete), (vec![new.key()], true));
+    assert_eq!(
+        (later.keys, later.is_complete),
+        (vec![new.key()], false),
+        "the fallen admin may have signed more"
+    );
     let phone = phone.holding(&[new.enrollment(), root.revoke(&new)]);
     assert_eq!(phone.later_keys(old.key()).unwrap().keys, []);
 }

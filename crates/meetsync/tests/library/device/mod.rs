@@ -9,6 +9,7 @@ mod handover;
 mod handover_history;
 mod joining;
 mod later_keys;
+mod open_connections;
 mod opening;
 mod rescue;
 mod rosters;

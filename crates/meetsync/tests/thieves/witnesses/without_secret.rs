@@ -265,3 +265,43 @@ fn a_recorded_knock_does_not_tell_two_listeners_apart() {
         assert_eq!(knowing, other, "a recording tells them apart");
     }
 }
+
+/// An outsider has recorded a tablet's knock, and has had a member answer it. It plays that answer to a later call of the
+/// tablet, and to one of another device. Returns what it sees of each.
+fn replay_an_answer(is_maintained: bool) -> [(usize, bool, bool); 2] {
+    let net = Network::new();
+    let [tablet, other] = [4, 5].map(|at| without_secret(&net, &net.teams[0][at], &[]));
+    let member = device(&net, &net.teams[23][4], &[]);
+    let [mut first_link, mut at_member] = sessions([&tablet, &member]);
+    at_member.receive(&first_link.transmit().unwrap());
+    let answer = std::iter::from_fn(|| at_member.transmit()).concat();
+    while is_maintained && tablet.needs_maintenance() {
+        tablet.maintain().unwrap();
+    }
+    let seen = [&tablet, &other].map(|dialer| {
+        let mut link = dialer.meet(Side::Dialer).unwrap();
+        link.transmit().unwrap();
+        link.receive(&answer);
+        (
+            std::iter::from_fn(|| link.transmit()).concat().len(),
+            link.is_over(),
+            dialer.members_secret().is_some(),
+        )
+    });
+    first_link.receive(&answer);
+    assert!(tablet.members_secret().is_some(), "the link that has asked still opens its answer");
+    seen
+}
+
+#[test]
+fn a_recorded_answer_does_not_identify_the_device_that_it_was_for() {
+    let [addressee, other] = replay_an_answer(true);
+    assert_eq!(addressee, other, "a recording tells them apart");
+}
+
+#[test]
+#[should_panic(expected = "a recording tells them apart")] // Known issue: bug 735.
+fn nor_before_it_has_signed_its_next_request() {
+    let [addressee, other] = replay_an_answer(false);
+    assert_eq!(addressee, other, "a recording tells them apart");
+}

@@ -3,7 +3,8 @@
 use axum::extract::State;
 use meetsync::{Accepted, AccessError};
 use meetsync_cli::api::{
-    AccessQuery, Agreed, ApiError, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify,
+    AccessQuery, Agreed, ApiError, Decision, Hex, KeyQuery, MustDisconnect, NewChallenge, SignedRequest,
+    ToSign, ToVerify,
 };
 
 use super::Shared;
@@ -27,6 +28,12 @@ pub async fn access(
         }
     })
     .await
+}
+
+/// Must the open connections of this key, which was let in earlier, end? Yes if it is revoked or cut off. It works when stale.
+#[utoipa::path(get, path = "/v1/must-disconnect", params(KeyQuery), responses((status = OK, body = MustDisconnect)))]
+pub async fn must_disconnect(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(MustDisconnect { must_disconnect: node.device.must_disconnect(&key)? })).await
 }
 
 /// A challenge for a signed request to answer. It is good for one yes, within two minutes.

@@ -57,6 +57,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(looking::allowed))
         .routes(routes!(looking::roster))
         .routes(routes!(access::access))
+        .routes(routes!(access::must_disconnect))
         .routes(routes!(access::challenge))
         .routes(routes!(access::sign_request))
         .routes(routes!(access::verify_request))

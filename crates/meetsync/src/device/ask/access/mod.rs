@@ -5,6 +5,7 @@
 
 mod challenges;
 mod envelope;
+mod open_connections;
 
 use serde::{Deserialize, Serialize};
 

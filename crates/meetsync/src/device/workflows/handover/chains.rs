@@ -30,13 +30,13 @@ pub struct Chains {
 
 #[cfg(feature = "internals")]
 impl crate::Device {
-    /// Whether the caches show a single enrollment of its key, and not a coordinator's. Then there is no handover to follow
-    /// and no bulletin to sign. It reads nothing.
+    /// Whether the caches show a single enrollment of its key, and not an admin's. Then there is no handover to follow,
+    /// no bulletin to sign, and no revoked device's earlier key to pass on. It reads nothing.
     #[doc(hidden)]
     pub fn signs_nothing_unasked(&self) -> bool {
         let find = || self.store().view()?.sole_live_enrollment(&self.key());
         self.check_process().is_ok()
-            && matches!(crate::platform::work::without_waiting(0, find), Ok(Some(link)) if !Grant::of_link(&link).signs_bulletins())
+            && matches!(crate::platform::work::without_waiting(0, find), Ok(Some(link)) if link.enrollment().role != crate::fact::Role::Admin)
     }
 }
 
