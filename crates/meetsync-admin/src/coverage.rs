@@ -51,7 +51,8 @@ pub struct TeamCoverage {
     pub agreed: Option<Agreed>,
     /// Why it would refuse.
     pub stale: Option<Staleness>,
-    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    /// Set if the roster is agreed, and a question about one of its members, or about a trusted key that it does not list,
+    /// would be refused all the same.
     #[serde(default)]
     pub member_stale: Option<Staleness>,
 }
@@ -65,7 +66,8 @@ pub struct TeamView {
     pub team: Scope,
     /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
     pub stale: Option<Staleness>,
-    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    /// Set if the roster is agreed, and a question about one of its members, or about a trusted key that it does not list,
+    /// would be refused all the same.
     #[serde(default)]
     pub member_stale: Option<Staleness>,
     /// Otherwise, what its answer would rest on.
@@ -134,14 +136,18 @@ fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {
 }
 
 /// The roster can be agreed while a member's own enrollment is not, as just after it was signed. And no roster
-/// needs a bulletin.
+/// needs a bulletin. A no needs more than a yes: the key may be a subkey of any member, whose scope may not be kept.
 fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Error> {
     if !demands_news(device) && device.status()?.partly_stale.is_none() {
         return Ok(None);
     }
-    let roster = device.inspect()?.apparent_roster(team)?;
-    for member in roster.iter().flat_map(|roster| &roster.members) {
-        match device.verdict(member, Some(team)) {
+    let inspector = device.inspect()?;
+    let Some(roster) = inspector.apparent_roster(team)? else { return Ok(None) };
+    let above = inspector.placement(&device.key())?.map(|own| own.sponsors).unwrap_or_default();
+    // One key stands for all that are off the roster.
+    let outsider = above.into_iter().chain([device.key()]).find(|key| !roster.lists(key));
+    for key in roster.members.iter().chain(&outsider) {
+        match device.verdict(key, Some(team)) {
             Err(Error::Stale(why)) => return Ok(Some(why)),
             answer => _ = answer?,
         }

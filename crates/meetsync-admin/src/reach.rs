@@ -22,6 +22,9 @@ pub struct Reach {
     pub key: Key,
     /// The peers that a meeting has shown to hold it, the latest first.
     pub reached: Vec<Reached>,
+    /// The revocation's signer, if that would otherwise be yet to meet. It has the revocation, unless it signed it for later.
+    #[serde(default)]
+    pub unmet_signer: Option<Key>,
     /// The trusted admins and devices of this device's team and the key's teams or region, of which no meeting has shown that.
     /// They may have it from someone else.
     pub yet_to_meet: Vec<Key>,
@@ -106,7 +109,9 @@ fn reach_of(device: &Device, key: Key, listed_in: &[Scope]) -> Result<Option<Rea
         }
     }
     let cut_off = not_rescued(device, &inspector, cut_off, &mates)?;
-    Ok(Some(Reach { key, reached, yet_to_meet, cut_off }))
+    let signer = device.trust()?.revocation(&key)?.map(|revocation| revocation.author());
+    let unmet_signer = yet_to_meet.extract_if(.., |mate| Some(*mate) == signer).last();
+    Ok(Some(Reach { key, reached, unmet_signer, yet_to_meet, cut_off }))
 }
 
 pub fn cut_off(device: &Device, team: &Scope) -> Result<Vec<Key>, Error> {

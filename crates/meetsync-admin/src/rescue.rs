@@ -25,6 +25,7 @@ pub struct SuccessorRoster {
     /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and is known not to have been dropped.
     pub was_listed: bool,
     /// Whether the device was taken off the roster, under any of its keys, even by an admin who has fallen since. Only an admin can say that it belongs.
+    /// If she does, confirm the new key with [`Device::edit_roster_confirming`], or that removal may stay flagged as undone.
     #[serde(default)]
     pub was_dropped: bool,
     /// Whether this device may lack the facts of such a removal. Only an admin can then say that it belongs.

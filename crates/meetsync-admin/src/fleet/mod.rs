@@ -3,7 +3,7 @@
 mod tally;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -33,7 +33,8 @@ pub struct Fleet {
     pub dated_ahead: u64,
     /// By name.
     pub regions: Vec<Region>,
-    /// The ten live subtrees with the most bytes of recent facts, the most first.
+    /// The ten live subtrees with the most bytes of recent facts, the most first. A device that keeps only some scopes lists
+    /// only subtrees in those.
     pub growing: Vec<Growth>,
 }
 
@@ -48,6 +49,12 @@ pub struct Region {
     pub signers: Vec<BulletinSigner>,
     /// By name. A device that keeps only some scopes lists only the teams in those.
     pub teams: Vec<TeamActivity>,
+    /// The teams whose keys are all revoked or cut off, by name. They are not among `teams`.
+    #[serde(default)]
+    pub cut_off: Vec<Scope>,
+    /// Whether it has had a coordinator, and each of them is revoked or cut off.
+    #[serde(default)]
+    pub coordinator_cut_off: bool,
     /// Whether it has over 4,096 signers or teams. Those that have been known longest are listed.
     pub has_more: bool,
 }
@@ -127,20 +134,31 @@ impl FleetSurvey {
         let (status, trust, now) = (device.status()?, device.trust()?, device.date());
         let tally = &mut self.0;
         tally.catch_up(trust.view(), now)?;
-        let trusted = tally.trusted(&trust)?;
+        let (trusted, fallen) = tally.trusted_and_fallen(&trust)?;
         Ok(Fleet {
             now,
             since: tally.since(),
             // A partial device always has that reason, and lists only what it keeps.
             stale: status.stale.or(status.partly_stale).filter(|why| *why != Staleness::NotKept),
             dated_ahead: tally.dated_ahead(),
-            regions: regions(&trust, tally, &trusted, now)?,
-            growing: growing(tally, &trusted),
+            regions: regions(&trust, tally, &trusted, &fallen, now)?,
+            growing: growing(&trust, tally, &trusted),
         })
     }
 }
 
-fn regions(trust: &Trust, tally: &Tally, trusted: &[&Member], now: Date) -> Result<Vec<Region>, Error> {
+/// Where a subtree's facts are not kept, it would seem to sign less than it does.
+fn is_kept(trust: &Trust, scope: &Scope) -> bool {
+    trust.view().keep().is_none_or(|keep| keep.holds(scope))
+}
+
+fn regions(
+    trust: &Trust,
+    tally: &Tally,
+    trusted: &[&Member],
+    fallen: &[&Member],
+    now: Date,
+) -> Result<Vec<Region>, Error> {
     let mut regions = BTreeMap::<&str, (Region, BTreeMap<&Scope, TeamActivity>)>::new();
     for member in trusted {
         let (_, top) = tally.top_of(member);
@@ -156,8 +174,7 @@ fn regions(trust: &Trust, tally: &Tally, trusted: &[&Member], now: Date) -> Resu
         } else {
             region.has_more |= member.signs_bulletins;
         }
-        // A team whose facts are not kept here would look silent.
-        let is_team = top.is_team && trust.view().keep().is_none_or(|keep| keep.holds(&top.scope));
+        let is_team = top.is_team && is_kept(trust, &top.scope);
         if is_team && (teams.len() < MAX_LISTED || teams.contains_key(&top.scope)) {
             let new =
                 || TeamActivity { team: top.scope.clone(), enrolled: Date::MAX, ..TeamActivity::default() };
@@ -175,6 +192,24 @@ fn regions(trust: &Trust, tally: &Tally, trusted: &[&Member], now: Date) -> Resu
             team.silent = team.last_signed.unwrap_or(0).max(team.enrolled) < tally.since();
         }
     }
+    let live_tops = || trusted.iter().map(|member| tally.top_of(member).1);
+    let live_teams: HashSet<_> = live_tops().filter(|top| top.is_team).map(|top| &top.scope).collect();
+    let led: HashSet<_> = live_tops().filter(|top| top.leads_teams).map(|top| top.region()).collect();
+    let mut cut_off = BTreeSet::new();
+    for (_, top) in fallen.iter().map(|member| tally.top_of(member)) {
+        // A revoked root's thief can have made up any number of regions.
+        if regions.len() >= MAX_LISTED && !regions.contains_key(top.region()) {
+            continue;
+        }
+        let (region, teams) = regions.entry(top.region()).or_default();
+        region.coordinator_cut_off |= top.leads_teams && !led.contains(top.region());
+        let is_lost = top.is_team && is_kept(trust, &top.scope) && !live_teams.contains(&top.scope);
+        if is_lost && cut_off.insert(&top.scope) {
+            let has_room = teams.len() + region.cut_off.len() < MAX_LISTED;
+            region.cut_off.extend(has_room.then(|| top.scope.clone()));
+            region.has_more |= !has_room;
+        }
+    }
     let finish = |(name, (region, teams)): (&str, (Region, BTreeMap<_, _>))| {
         let by_date =
             region.signers.into_iter().sorted_by_key(|signer| Reverse(signer.bulletin.map(|it| it.date)));
@@ -182,13 +217,14 @@ fn regions(trust: &Trust, tally: &Tally, trusted: &[&Member], now: Date) -> Resu
             region: name.parse().expect("the first segment of a scope is one"),
             signers: by_date.unique_by(|signer| signer.key).collect(),
             teams: teams.into_values().collect(),
-            has_more: region.has_more,
+            cut_off: region.cut_off.into_iter().sorted().collect(),
+            ..region
         }
     };
     Ok(regions.into_iter().map(finish).collect())
 }
 
-fn growing(tally: &Tally, trusted: &[&Member]) -> Vec<Growth> {
+fn growing(trust: &Trust, tally: &Tally, trusted: &[&Member]) -> Vec<Growth> {
     let mut subtrees = BTreeMap::new();
     for member in trusted.iter().filter(|member| member.recent_facts > 0) {
         let (key, top) = tally.top_of(member);
@@ -206,5 +242,9 @@ fn growing(tally: &Tally, trusted: &[&Member]) -> Vec<Growth> {
             (growth.busiest, growth.busiest_bytes) = (member.key, member.recent_bytes);
         }
     }
-    subtrees.into_values().k_smallest_by_key(GROWING_LISTED, |it| (Reverse(it.bytes), it.key)).collect()
+    subtrees
+        .into_values()
+        .filter(|it| is_kept(trust, &it.scope))
+        .k_smallest_by_key(GROWING_LISTED, |it| (Reverse(it.bytes), it.key))
+        .collect()
 }

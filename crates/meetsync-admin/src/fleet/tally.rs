@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 
+use itertools::Itertools;
 use meetsync::fact::{Bulletin, Date, Fact, Key, Role, Scope};
 use meetsync::store::{Position, Record, Result, Skimmed, View};
 use meetsync::trust::Trust;
@@ -25,7 +26,7 @@ pub struct Top {
     pub scope: Scope,
     pub enrolled: Date,
     pub is_team: bool,
-    leads_teams: bool,
+    pub leads_teams: bool,
 }
 
 impl Top {
@@ -92,14 +93,19 @@ impl Tally {
         Ok(())
     }
 
-    /// Those whose chains have no revoked key.
-    pub fn trusted(&self, trust: &Trust) -> Result<Vec<&Member>> {
+    /// Those whose chains have no revoked key, and the others.
+    pub fn trusted_and_fallen(&self, trust: &Trust) -> Result<(Vec<&Member>, Vec<&Member>)> {
         let mut is_trusted = Vec::with_capacity(self.members.len());
         for member in &self.members {
             let is_live = member.sponsor.is_none_or(|sponsor| is_trusted[sponsor as usize]);
             is_trusted.push(is_live && !trust.is_revoked(&member.key)?);
         }
-        Ok(self.members.iter().zip(is_trusted).filter_map(|(member, is)| is.then_some(member)).collect())
+        Ok(self
+            .members
+            .iter()
+            .zip(is_trusted)
+            .map(|(it, is)| if is { Ok(it) } else { Err(it) })
+            .partition_result())
     }
 
     pub fn top_of(&self, member: &Member) -> (Key, &Top) {

@@ -25,7 +25,7 @@ pub struct Nicknames {
 pub struct ConsoleRequest {
     /// How long the console stays open. Zero closes it.
     pub for_seconds: u32,
-    /// Opens it for one phone, over TLS, at this address of the device's.
+    /// Opens it for one phone, over TLS, at this address of the device's. The phone can do nothing until it is paired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub phone: Option<Ipv4Addr>,
@@ -37,4 +37,17 @@ pub struct ConsoleLink {
     pub url: Option<String>,
     /// For a phone: the SHA-256 of the certificate, which a person must compare with what the phone shows.
     pub fingerprint: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConsolePairing {
+    /// The six digits that the phone shows. Spaces do not count.
+    pub digits: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConsolePaired {
+    /// Always true. A phone that is not let in is an error.
+    pub paired: bool,
 }

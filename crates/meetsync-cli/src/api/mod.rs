@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use access::{AccessQuery, Decision, Hex, MustDisconnect, NewChallenge, SignedRequest, ToSign, ToVerify};
-pub use browsing::{ConsoleLink, ConsoleRequest, Nicknames, SearchQuery};
+pub use browsing::{ConsoleLink, ConsolePaired, ConsolePairing, ConsoleRequest, Nicknames, SearchQuery};
 pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
 pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
@@ -206,6 +206,13 @@ pub struct Conflicts {
     pub conflicts: Vec<Conflict>,
     /// Where the next page starts, if there is one.
     pub more_conflicts: Option<String>,
+}
+
+impl Conflicts {
+    /// A place in the list, as `more_conflicts` gives it and `from` takes it.
+    pub fn cursor_text(cursor: meetsync_admin::ConflictCursor) -> String {
+        format!("{}:{}", cursor.team, cursor.version)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -105,6 +105,11 @@ impl Client {
         self.post("/v1/console", api::ConsoleRequest { for_seconds, phone })
     }
 
+    /// Lets in the phone that shows these digits. Wrong ones close its link.
+    pub fn pair_console(&mut self, digits: &str) -> Result<api::ConsolePaired> {
+        self.post("/v1/console-pairing", api::ConsolePairing { digits: digits.to_owned() })
+    }
+
     pub fn reach(&mut self, key: Option<Key>) -> Result<Vec<api::Reach>> {
         self.get("/v1/reach", api::ReachQuery { key }).map(|api::Reaches { revocations }| revocations)
     }

@@ -49,6 +49,18 @@ pub fn hex_bytes(argument: &str) -> Result<Option<Vec<u8>>> {
     Ok(hex::decode(if is_file { text(argument)? } else { unwrapped(argument) }).ok())
 }
 
+/// As [`hex_bytes`], but a file that is not text holds the bytes themselves, as an app would save them.
+pub fn hex_or_raw_bytes(argument: &str) -> Result<Option<Vec<u8>>> {
+    let path = Path::new(argument);
+    let bytes = match argument {
+        "-" => bytes_in(io::stdin(), path)?,
+        _ if path.exists() => bytes_in(File::open(path).at(path)?, path)?,
+        _ => return hex_bytes(argument),
+    };
+    let is_raw = !qr::is_image(&bytes) && str::from_utf8(&bytes).is_err();
+    Ok(hex::decode(text_in(&bytes[..], path)?).ok().or(is_raw.then_some(bytes)))
+}
+
 /// The ticket in a file or an image. If it has none, all of its text.
 pub fn text_in(source: impl Read, path: &Path) -> Result<String> {
     let bytes = bytes_in(source, path)?;

@@ -84,7 +84,7 @@ test("a partial device claims nothing about scopes that it does not keep", async
 
   for (const [hash, heading, right, wrong] of [
     ["#/team/north/food", "north/food", /roster is not known here/, /Nobody may act|not on the roster/],
-    ["#/fleet/", "The fleet", /Bulletin overdue\s+0[^]*Not kept here/, /0 teams|No bulletin here\s+Silent/],
+    ["#/fleet/", "The fleet", /Bulletin overdue\s+0[^]*Not kept here/, /0 teams|No bulletin here\s+Signed nothing/],
     ["#/search/food", "Results", /keeps only some scopes/, /north\/food$/],
     ["#/fleet/north", "north", /Not kept here/, /It has none/],
     ["#/conflicts/", "Roster conflicts", /more conflicts, since this one keeps only some/, /No rosters are in conflict/],

@@ -62,10 +62,13 @@ export class Device {
   }
 
   // A bulletin is signed some time after a meeting, and tests count facts.
-  async serve({ bulletinEvery = "off" } = {}) {
+  async serve({ bulletinEvery = "off", afterBoot = false } = {}) {
     this.configure("bulletin_every", `"${bulletinEvery}"`);
     const args = ["--json", "--dir", this.dir, "--log", "error", "serve", "--listen", "127.0.0.1:0"];
-    const daemon = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
+    const newBootId = 'echo $$ > "$0" && mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"';
+    const launcher = afterBoot ? ["unshare", "-Urm", "sh", "-c", newBootId, `${this.dir}.boot`] : [];
+    const [program, ...rest] = [...launcher, PROGRAM, ...args];
+    const daemon = spawn(program, rest, { stdio: ["ignore", "pipe", "inherit"] });
     daemons.push(daemon);
     this.daemon = daemon;
     const [line] = await once(createInterface(daemon.stdout), "line");

@@ -35,7 +35,17 @@ async function call({ host, port }, path, secret, body) {
   return { status: response.statusCode, body: await text(response), fingerprint };
 }
 
-const enter = async (link) => JSON.parse((await call(link, "/console/enter", link.code, {})).body).token;
+async function useCode(link) {
+  const { token } = JSON.parse((await call(link, "/console/enter", link.code, {})).body);
+  return { token, digits: JSON.parse((await call(link, "/console/link", token)).body).digits };
+}
+
+async function enter(link) {
+  const { token, digits } = await useCode(link);
+  root.run("console", "--pair", digits);
+  return token;
+}
+
 // A port that has closed refuses too.
 const works = (link, token) => call(link, "/v1/status", token).then(({ status }) => status === 200, () => false);
 
@@ -93,4 +103,48 @@ test("a phone cannot let in another, and its link ends when it is replaced or cl
   root.run("console", "--close");
   assert.ok(!(await works(second, secondToken)));
   assert.throws(() => root.run("console", "--phone", "0.0.0.0"));
+});
+
+test("whoever uses the code first can neither read nor sign nor pair itself, and a wrong entry ends that for good", async () => {
+  const link = newLink();
+  const { token, digits } = await useCode(link);
+  assert.match(digits, /^\d{6}$/);
+  for (const [path, body] of [
+    ["/v1/status"],
+    ["/v1/events"],
+    ["/console/invitation"],
+    ["/v1/revocations", { key: tablet.key }],
+    ["/v1/console-pairing", { digits }],
+    ["/console/pairing", { digits }],
+    ["/console/run", { action: "petition", key: tablet.key }],
+  ])
+    assert.equal((await call(link, path, token, body)).status, 403, path);
+  assert.equal((await call(link, "/console/link", link.code)).status, 403);
+  assert.equal(root.outcome("console", "--pair", "12x").error.code, "bad_request");
+  const wrong = `${(Number(digits[0]) + 1) % 10}${digits.slice(1)}`;
+  assert.match(root.outcome("console", "--pair", wrong).error.message, /link is now closed/);
+  assert.match(root.outcome("console", "--pair", digits).error.message, /no phone is waiting/);
+  assert.ok(!(await works(link, token)));
+  assert.equal(root.run("list", "revocations").revocations.length, 0);
+});
+
+test("digits pair no phone once the code is used twice, nor the phone of another link", async () => {
+  const first = newLink();
+  const { token, digits } = await useCode(first);
+  await call(first, "/console/enter", first.code, {});
+  assert.ok(root.outcome("console", "--pair", digits).error);
+  assert.ok(!(await works(first, token)));
+
+  const second = newLink();
+  assert.match(root.outcome("console", "--pair", digits).error.message, /link is now closed/);
+  const late = await call(second, "/console/enter", second.code, {}).catch(() => ({ status: 403 }));
+  assert.equal(late.status, 403);
+});
+
+test("a paired phone pairs no other, and a later entry does not shut it out", async () => {
+  const link = newLink();
+  const token = await enter(link);
+  assert.equal((await call(link, "/console/pairing", token, { digits: "000000" })).status, 403);
+  assert.match(root.outcome("console", "--pair", "000000").error.message, /no phone is waiting/);
+  assert.ok(await works(link, token));
 });

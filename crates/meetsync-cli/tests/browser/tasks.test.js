@@ -76,7 +76,7 @@ const rowOf = (within, text) => within.getByRole("listitem").filter({ hasText: t
 test("the console opens on my team, and says how old its knowledge is", async () => {
   const page = await screenOf(alma);
   await page.getByRole("heading", { name: `My team ${TEAM}` }).waitFor();
-  await sees(page, "This device can answer for this team. Last synced");
+  await sees(page, "This device can answer for this team. This device last synced");
   await sees(section(page, "6 members"), `Ana Pérez ${ana.short} · device of ${TEAM}`);
   await inspect(page, "home");
   await goTo(page, "All teams");
@@ -298,6 +298,14 @@ test("a cut-off device is rescued from a phone, whose link outlasts the new key'
   const digest = socket.getPeerCertificate().fingerprint256.replaceAll(":", "");
   socket.destroy();
   assert.equal((await own.locator(".fingerprint").textContent()).replaceAll(" ", ""), digest.slice(0, 16));
+
+  await sees(phone, "Type these digits on the device");
+  await inspect(phone, "phone-digits");
+  await tap(own, "Type the phone’s digits");
+  await own.getByLabel("The six digits").fill(await phone.locator(".digits").textContent());
+  await inspect(own, "phone-pairing");
+  await tap(own, "Let it in");
+  await sees(own, "The phone is in");
 
   await sees(phone, "An admin above it was revoked");
   assert.ok(!phone.url().includes("code"));

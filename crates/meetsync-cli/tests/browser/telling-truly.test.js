@@ -217,7 +217,8 @@ test("a phone's link ends with the next link", async () => {
   const root = await founded();
   const { url } = await root.post("console", { for_seconds: 3600, phone: "127.0.0.1" });
   const page = await visit(browser, url, { ignoreHTTPSErrors: true });
-  await sees(page, "My team");
+  root.run("console", "--pair", await page.locator(".digits").textContent());
+  await sees(page, "A device was stolen");
   root.run("console");
   await sees(page.locator("#freshness"), "No answer");
   await page.finish();

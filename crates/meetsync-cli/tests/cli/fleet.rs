@@ -80,8 +80,29 @@ fn it_shows_the_bulletins_the_silent_teams_and_what_grows_by_the_word_of_trusted
         hq.ok(&["compact", "--yes"]);
     }
     let printed = hq.plain(&["fleet"]).stdout;
-    assert!(printed.contains("Silent: 2 of 5 teams") && printed.contains("MAY BE BEHIND"), "{printed}");
+    assert!(
+        printed.contains("Signed nothing in the last 7 days: 2 of 5 trusted teams")
+            && printed.contains("MAY BE BEHIND"),
+        "{printed}"
+    );
     assert!(!printed.contains("south/new") && hq.plain(&["fleet", "--teams"]).stdout.contains("south/new"));
+}
+
+#[test]
+fn ten_days_are_called_ten_days_and_no_team_is_called_silent() {
+    let hq = Device::founder();
+    let (root, _daemon, mut client) = (hq.as_member(), hq.serve(), Client::new(&hq.dir));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
+    let admin =
+        root.enroll_on(now - 30 * DAY, "admin", Role::Admin, scope("north/water"), Guardians::default());
+    client.add_facts(&admin.chain).unwrap();
+    client
+        .add_facts(&[admin.sign_on(now - 10 * DAY - DAY * 3 / 4, Body::Unknown { kind: 200, bytes: vec![] })])
+        .unwrap();
+    let printed = hq.plain(&["fleet"]).stdout;
+    let row = printed.lines().find(|line| line.starts_with("north/water")).unwrap();
+    assert_eq!(row.split_whitespace().join(" "), "north/water 10 days ago signed nothing");
+    assert!(!printed.to_lowercase().contains("silent"), "{printed}");
 }
 
 #[test]

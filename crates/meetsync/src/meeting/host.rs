@@ -2,10 +2,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::opening::channel::LinkKey;
-use super::{CutSearches, Failure, Result, SurveyPlaces};
+use super::{Brought, CutSearches, Failure, Result, SurveyPlaces};
 use crate::Caps;
 use crate::fact::Fact;
-use crate::ingest::{DeadKeys, Delivery, Ledger, OrphanOffer};
+use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, OrphanOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
 
 /// What the device provides to a meeting for the length of one call.
@@ -20,6 +20,8 @@ pub struct Host<'a> {
     pub now: Duration,
     /// That of the meeting, for a call that may read the store. The positions that it holds mean nothing in another.
     pub generation: Option<Generation>,
+    /// Notes what the peer's facts fill of the log, for a call that may store some.
+    pub brought: Option<&'a Brought>,
 }
 
 /// One meeting's share of the device's memory and processor time. A method that returns false means that the
@@ -51,7 +53,13 @@ impl Host<'_> {
 
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
-        self.ledger.commit(vec![self.ledger.check_in_parallel(groups)?], self.pause())
+        self.commit(vec![self.ledger.check_in_parallel(groups)?])
+    }
+
+    pub(super) fn commit(&self, batches: Vec<Batch>) -> store::Result<Vec<Delivery>> {
+        let deliveries = self.ledger.commit(batches, self.pause())?;
+        self.brought.inspect(|brought| brought.add(&deliveries));
+        Ok(deliveries)
     }
 
     /// For work on the orphans, which can take seconds, so that other meetings go on meanwhile.

@@ -38,7 +38,7 @@ pub struct Sign {
 
 #[derive(Args)]
 pub struct Verify {
-    /// What `meetsync sign` printed, a file that holds it, or - for standard input
+    /// What `meetsync sign` printed, a file with that or with the bytes that an app has signed, or - for standard input
     pub signed: String,
     #[command(flatten)]
     pub who: Who,

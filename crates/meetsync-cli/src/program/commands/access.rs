@@ -38,9 +38,12 @@ pub fn verify(
     context: &Context,
     Verify { signed, who: Who { team, need, news }, out }: Verify,
 ) -> Result<Exit> {
-    let not_hex =
-        || Failure::usage("that is not a signed request; give what `meetsync sign` printed, or its file");
-    let request = Hex(input::hex_bytes(&signed)?.ok_or_else(not_hex)?);
+    let not_hex = || {
+        Failure::usage(
+            "that is not a signed request; give what `meetsync sign` printed, or a file with that or with an app's bytes",
+        )
+    };
+    let request = Hex(input::hex_or_raw_bytes(&signed)?.ok_or_else(not_hex)?);
     output::check_can_write(out.as_deref())?;
     let decision =
         context.client()?.verify_request(&ToVerify { request, team, need, news_within: news.within })?;

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
-use meetsync::fact::{Basis, Body, Key, Role, Scope};
+use meetsync::fact::{Basis, Body, Key, Label, Role, Scope};
 use meetsync::ticket::{Nickname, Request, Ticket, WholeRequest};
 use meetsync::{CallerError, RequestReview, Standing};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
@@ -97,6 +97,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let joins = team_to_join(context, args, key, old.as_ref())?;
     let label =
         args.label.clone().or(whole.label.clone()).or_else(|| was.filter(|_| review.inherits)?.label.clone());
+    let label = label_in_lists(context, args, key, role, label)?;
     let even_if_stale = args.even_if_stale;
     // A revocation or a removal may come while the admin compares the keys.
     let confirm = |terms: &EnrollRequest| {
@@ -183,7 +184,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
             let roster = rosters::again_if_changed(|_| {
                 let view = context.client()?.team(team)?;
                 let members = [rosters::members(view.roster), vec![key]].concat();
-                put_in_force(context, args, team, view.basis, members)
+                put_in_force(context, args, team, view.basis, members, None)
             })?;
             (None, Some(roster))
         }
@@ -220,13 +221,14 @@ pub fn raise_allowance(
     even_if_stale: bool,
 ) -> Result<Exit> {
     let request = AllowanceRequest { key: context.key(key)?, allowance_mb, even_if_stale };
+    // Nothing may fail once the result is printed.
+    let chains = context.client()?.explain(request.key, None)?.chains;
     let enrollment = context
         .client()?
         .raise_allowance(&request)
         .map_err(|error| describe::offer_override(context, error))?;
     context.output.result(&enrollment, &describe::body(&enrollment.body))?;
     context.output.advise("Other devices learn of it as they meet.");
-    let chains = context.client()?.explain(request.key, None)?.chains;
     let sponsors = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last_chunk());
     for other in sponsors.map(|[sponsor, _]| sponsor.key).unique().filter(|key| *key != enrollment.author) {
         tracing::warn!(
@@ -261,6 +263,32 @@ fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(Requ
     let named = context.folder.names()?.holder(&review).unwrap_or(old);
     let standing = if explanation.is_revoked() { Standing::Revoked } else { explanation.standing };
     Ok((review, Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as })))
+}
+
+/// Lists take a key's label from its first live enrollment in the highest role, so no further one can change it.
+fn label_in_lists(
+    context: &Context,
+    args: &Enroll,
+    key: Key,
+    role: Role,
+    asked: Option<Label>,
+) -> Result<Option<Label>> {
+    let known = context.client()?.summaries(&[key])?.swap_remove(0);
+    let is_promoted = matches!((known.role, role), (Some(Role::Subkey), Role::Device))
+        || (role == Role::Admin && known.role != Some(Role::Admin));
+    if known.standing != Standing::Trusted || is_promoted || asked.is_none() || asked == known.label {
+        return Ok(asked);
+    }
+    let has =
+        known.label.as_ref().map_or("no label".into(), |it| format!("the label {}", describe::label(it)));
+    if args.label.is_some() {
+        return Err(Failure::Usage(format!(
+            "nothing was signed, since the key {key:.8} is enrolled with {has}, and that cannot be changed. Leave out \
+             --label, or run `meetsync join` on its device, which makes a fresh key"
+        )));
+    }
+    context.output.advise(&format!("It asks for another label, but is enrolled with {has}, and that stays."));
+    Ok(known.label)
 }
 
 /// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.
@@ -400,13 +428,15 @@ fn already_enrolled(context: &Context, request: &EnrollRequest) -> Result<Option
     Ok(facts.into_iter().last().flatten().map(|enrollment| Enrolled { enrollment, credentials, welcome }))
 }
 
-/// Signs the team's next roster, unless the one in force has these members already.
+/// Signs the team's next roster, unless the one in force has these members already. The admin has decided that the
+/// `confirmed` key belongs, although its device was once taken off.
 fn put_in_force(
     context: &Context,
     args: &Enroll,
     team: &Scope,
     basis: Basis,
     members: Vec<Key>,
+    confirmed: Option<Key>,
 ) -> Result<FactView> {
     let members = members.into_iter().sorted().dedup().collect_vec();
     if let Some(same) = rosters::in_force(context, team)?.filter(|roster| roster.members == members)
@@ -425,7 +455,7 @@ fn put_in_force(
         basis,
         version: None,
         members,
-        confirmed: Vec::new(),
+        confirmed: Vec::from_iter(confirmed),
         even_if_stale,
     };
     let roster = rosters::signed(context, &request)?;
@@ -546,7 +576,9 @@ fn offer_successor(
             .advise(&format!("It is not signed. This would sign it: meetsync roster sign {team} {members}"));
         return Ok((Some(successor), None));
     }
-    let roster = put_in_force(context, args, &team, basis, members).inspect_err(|failure| {
+    // Such a key has come this far only by `--team`, which says as much as `roster add` does.
+    let confirmed = successor.was_dropped.then_some(new);
+    let roster = put_in_force(context, args, &team, basis, members, confirmed).inspect_err(|failure| {
         if rosters::has_changed(failure) {
             let new = spelling(&names.nicknames, &new);
             output.advise(&format!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use indicatif::{DecimalBytes, HumanCount, HumanDuration};
+use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
 use meetsync::fact::{Date, Scope};
 use meetsync_admin::{Fleet, Growth, Region, TeamActivity};
@@ -12,7 +12,7 @@ use super::{Context, KeyNames, listing};
 use crate::failure::{Exit, Result};
 use crate::table::Table;
 
-const SILENT_LISTED: usize = 20;
+const TEAMS_LISTED: usize = 20;
 
 pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) -> Result<Exit> {
     let held = context.client()?.fleet(within)?;
@@ -27,7 +27,9 @@ pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) 
         let (facts, today) = (count(fleet.dated_ahead, "fact"), day(fleet.now));
         parts.push(format!("Left out as dated ahead: {facts}. This device takes today to be {today}."));
     }
-    parts.extend([regions(fleet, &names), teams(fleet, lists_all_teams), growing(fleet, &names)]);
+    parts.push(regions(fleet, &names));
+    parts.extend(cut_off(fleet, lists_all_teams));
+    parts.extend([teams(fleet, lists_all_teams), growing(fleet, &names)]);
     context.output.result(&held, &parts.join("\n\n"))?;
     listing::tell_of_gap(context, held.gap);
     Ok(Exit::Yes)
@@ -35,43 +37,64 @@ pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) 
 
 fn regions(fleet: &Fleet, names: &KeyNames) -> String {
     let mut rows = Vec::new();
-    for Region { region, signers, teams, has_more } in &fleet.regions {
+    for Region { region, signers, teams, cut_off, coordinator_cut_off, has_more } in &fleet.regions {
         let mut first = [
             name(region),
-            format!("{}{}", HumanCount(teams.len() as u64), if *has_more { "+" } else { "" }),
+            format!(
+                "{}{}",
+                HumanCount((teams.len() + cut_off.len()) as u64),
+                if *has_more { "+" } else { "" }
+            ),
             HumanCount(teams.iter().filter(|team| team.silent).count() as u64).to_string(),
+            HumanCount(cut_off.len() as u64).to_string(),
         ];
         let signers =
             signers.iter().map(|it| (ago(fleet, it.bulletin.map(|it| it.date)), names.label(&it.key)));
-        for (bulletin, signer) in signers.pad_using(1, |_| ("-".into(), "no coordinator".into())) {
-            let [region, teams, silent] = std::mem::take(&mut first);
-            rows.push([region, teams, silent, bulletin, signer]);
+        let fallen =
+            coordinator_cut_off.then(|| ("-".into(), "its coordinator is REVOKED or CUT OFF".into()));
+        let all = fallen.into_iter().chain(signers);
+        for (bulletin, signer) in all.pad_using(1, |_| ("-".into(), "no coordinator".into())) {
+            let [region, teams, silent, cut_off] = std::mem::take(&mut first);
+            rows.push([region, teams, silent, cut_off, bulletin, signer]);
         }
     }
-    Table::new(["region", "teams", "silent", "latest bulletin", "signer"], rows).to_text()
+    Table::new(["region", "teams", "signed nothing", "cut off", "latest bulletin", "signer"], rows).to_text()
+}
+
+fn cut_off(fleet: &Fleet, lists_all: bool) -> Option<String> {
+    let all = fleet.regions.iter().flat_map(|region| &region.cut_off).collect_vec();
+    let listed = if lists_all { &all[..] } else { &all[..all.len().min(TEAMS_LISTED)] };
+    let more = if listed.len() < all.len() { "\n`meetsync fleet --teams` lists all." } else { "" };
+    let (teams, listed) = (count(all.len() as u64, "team"), listed.iter().join("\n  "));
+    (!all.is_empty()).then(|| format!("CUT OFF, with no trusted key left: {teams}.\n  {listed}{more}"))
 }
 
 fn teams(fleet: &Fleet, lists_all: bool) -> String {
     let all = fleet.regions.iter().flat_map(|region| &region.teams).collect_vec();
     let silent =
         all.iter().copied().filter(|team| team.silent).sorted_by_key(|team| team.last_signed).collect_vec();
-    let mut text =
-        format!("Silent: {} of {}.", HumanCount(silent.len() as u64), count(all.len() as u64, "team"));
+    let mut text = format!(
+        "Signed nothing in the last {}: {} of {}.",
+        period(fleet),
+        HumanCount(silent.len() as u64),
+        count(all.len() as u64, "trusted team")
+    );
     if !silent.is_empty() {
-        text += &format!(
-            " No fact of theirs here is of the last {}. They may have had nothing to sign.",
-            period(fleet)
-        );
+        text += " They may be out of reach, or may have had nothing to sign.";
     }
-    let listed = if lists_all { &all[..] } else { &silent[..silent.len().min(SILENT_LISTED)] };
+    let listed = if lists_all { &all[..] } else { &silent[..silent.len().min(TEAMS_LISTED)] };
     let row = |it: &&TeamActivity| {
-        [it.team.to_string(), ago(fleet, it.last_signed), if it.silent { "SILENT" } else { "" }.into()]
+        [
+            it.team.to_string(),
+            ago(fleet, it.last_signed),
+            if it.silent { "signed nothing" } else { "" }.into(),
+        ]
     };
     if !listed.is_empty() {
         text += &format!("\n{}", Table::new(["team", "last signed", ""], listed.iter().map(row)).to_text());
     }
     if listed.len() < silent.len() {
-        text += "\nThese have been silent longest. `meetsync fleet --teams` lists all.";
+        text += "\nThese have signed nothing for the longest. `meetsync fleet --teams` lists all.";
     }
     text
 }
@@ -98,12 +121,16 @@ fn name(scope: &Scope) -> String {
     if *scope == Scope::ALL { "the network".into() } else { scope.to_string() }
 }
 
-fn period(fleet: &Fleet) -> HumanDuration {
+fn period(fleet: &Fleet) -> String {
     age(fleet, fleet.since)
 }
 
-fn age(fleet: &Fleet, date: Date) -> HumanDuration {
-    HumanDuration(Duration::from_secs(fleet.now.saturating_sub(date).into()))
+/// Rounded down, and in no larger unit than days, as in the console.
+fn age(fleet: &Fleet, date: Date) -> String {
+    let seconds = u64::from(fleet.now.saturating_sub(date));
+    let units = [("day", 86_400), ("hour", 3600), ("minute", 60)];
+    let (unit, size) = units.into_iter().find(|(_, size)| seconds >= 2 * size).unwrap_or(("second", 1));
+    count(seconds / size, unit)
 }
 
 fn ago(fleet: &Fleet, date: Option<Date>) -> String {

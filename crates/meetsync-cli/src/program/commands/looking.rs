@@ -97,7 +97,9 @@ fn status_text(
         (None, Some(why)) if device.answers_own_team => {
             format!("about its own team, but not everything: {why}")
         }
-        (None, Some(why)) => format!("not about its own team, and maybe little else: {why}"),
+        (None, Some(why)) => {
+            format!("not about its own team, or not all its teams, and maybe little else: {why}")
+        }
         (None, None) => {
             match coverage.teams.iter().find_map(|team| Some((&team.team, team.member_stale.as_ref()?))) {
                 Some((team, why)) => format!("not about everybody, such as a member of {team}: {why}"),

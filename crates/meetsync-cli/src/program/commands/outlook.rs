@@ -23,6 +23,12 @@ pub fn coverage(names: &KeyNames, Coverage { all_teams, teams, more_teams }: &Co
     }
     let lines = teams.iter().take(MAX_SHOWN).map(|team| match (team.agreed, &team.member_stale) {
         (Some(agreed), None) => format!("{}: yes, {}", team.team, age(agreed)),
+        (Some(_), Some(meetsync::Staleness::NotKept)) => {
+            format!(
+                "{}: not about every key, since its roster may list one whose scope is not kept",
+                team.team
+            )
+        }
         (Some(_), Some(_)) => format!("{}: not for every member", team.team),
         (None, _) => format!("{}: no", team.team),
     });
@@ -32,11 +38,18 @@ pub fn coverage(names: &KeyNames, Coverage { all_teams, teams, more_teams }: &Co
     if text.is_empty() { "none is known".into() } else { text }
 }
 
-pub fn reach(names: &KeyNames, Reach { key, reached, yet_to_meet, cut_off }: &Reach) -> String {
+pub fn reach(names: &KeyNames, Reach { key, reached, unmet_signer, yet_to_meet, cut_off }: &Reach) -> String {
     let reached = reached.iter().map(|peer| peer.key).collect_vec();
     let cut_off = column(names, cut_off).map(|keys| format!("\n  cut off      {keys}")).unwrap_or_default();
+    let signer = unmet_signer.map(|key| {
+        format!(
+            "\n  signed by    {}, which has it too, unless that was on paper, for later",
+            names.label(&key)
+        )
+    });
+    let signer = signer.unwrap_or_default();
     format!(
-        "The revocation of {}, by this device's own meetings:\n  has reached  {}\n  yet to meet  {}{cut_off}",
+        "The revocation of {}, by this device's own meetings:{signer}\n  has reached  {}\n  yet to meet  {}{cut_off}",
         names.label(key),
         column(names, &reached).unwrap_or("nobody so far".into()),
         column(names, yet_to_meet).unwrap_or("no trusted teammate".into()),

@@ -1,13 +1,15 @@
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Scope};
 use meetsync::ticket::Nickname;
 use meetsync::{InForce, Standing};
-use meetsync_admin::Conflict;
+use meetsync_admin::{Conflict, KeySummary};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{
-    Conflicts, ConflictsQuery, ErrorCode, FactView, RosterRequest, SuccessorQuery, TeamView,
+    Conflicts, ConflictsQuery, ErrorCode, FactView, Held, MAX_CONFLICTS, RosterRequest, SuccessorQuery,
+    TeamView,
 };
 use serde::Serialize;
 
@@ -32,7 +34,8 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
         answer => answer?,
     };
     let listing = listing(context, answer.roster.as_ref(), &client.team(team)?);
-    let conflicts = describe_conflicts(context, &answer.conflicts, Some(team), false)?;
+    let query = ConflictsQuery { team: Some(team.clone()), unsettled: false, from: None, limit: None };
+    let conflicts = describe_conflicts(context, &with_flags(context, &query)?.shown, Some(team), false)?;
     context.output.result(&answer, &(listing + &conflicts))?;
     context.output.advise(&describe::agreed(&context.names(), answer.agreed));
     Ok(Exit::of(answer.roster.is_some()))
@@ -72,10 +75,13 @@ pub fn sign(
     members: Vec<Key>,
     signing: RosterSigning,
 ) -> Result<Exit> {
-    change(context, team, version, signing, &[], |_| Ok(members.clone()))
+    change(context, team, version, signing, &[], |_| Ok(members.clone())).map(|_| Exit::Yes)
 }
 
 /// Signs the list that `edit` makes of the team as it is. The admin has decided about the keys that she has `named`.
+///
+/// It prints the result, and gives the members. So a caller must look up beforehand whatever it has to add: a failure
+/// afterwards would report a roster that is signed as an error.
 fn change(
     context: &Context,
     team: &Scope,
@@ -83,14 +89,15 @@ fn change(
     RosterSigning { even_if_stale, yes }: RosterSigning,
     named: &[Key],
     edit: impl Fn(&TeamView) -> Result<Vec<Key>>,
-) -> Result<Exit> {
+) -> Result<Vec<Key>> {
     if version == Some(u64::MAX) && !yes {
         context.output.confirm("No version can follow this one until its signer is revoked. Sign it?")?;
     }
-    let signed = again_if_changed(|was_shown| {
+    let (signed, members) = again_if_changed(|was_shown| {
         // Read first, so that whatever comes while the admin is asked makes it differ.
         let view = context.client()?.team(team)?;
         let (members, dispute) = (edit(&view)?, Dispute::of(context, team)?);
+        warn_if_not_kept(context, &view, &members)?;
         let mut confirmed = named.to_vec();
         if let Some(dispute) = &dispute {
             *was_shown = true;
@@ -102,13 +109,36 @@ fn change(
         let basis = (dispute.is_some() || !named.is_empty()).then_some(view.basis);
         let brought_back = dispute.map(|dispute| dispute.brought_back(context, &members)).transpose()?;
         let request = RosterRequest { team: team.clone(), basis, version, members, confirmed, even_if_stale };
-        Ok(SignedRoster { roster: signed(context, &request)?, brought_back })
+        Ok((SignedRoster { roster: signed(context, &request)?, brought_back }, request.members))
     })?;
     let FactView { body, id, .. } = &signed.roster;
     context
         .output
         .result(&signed, &format!("Signed: {}\nThe roster is the fact {id}", describe::body(body)))?;
-    Ok(Exit::Yes)
+    Ok(members)
+}
+
+/// A member's subkeys act for the team. A device that does not keep them can deny nobody, who may be one.
+fn warn_if_not_kept(context: &Context, view: &TeamView, members: &[Key]) -> Result<()> {
+    let mut client = context.client()?;
+    let keep = client.status()?.device.keep;
+    if keep.is_empty() {
+        return Ok(());
+    }
+    let is_new = |key: &Key| !view.roster.as_ref().is_some_and(|roster| roster.lists(key));
+    for KeySummary { key, scope, .. } in
+        client.summaries(&members.iter().copied().filter(is_new).collect_vec())?
+    {
+        if let Some(scope) = scope.filter(|scope| !keep.iter().any(|kept| kept.holds(scope))) {
+            context.output.advise(&format!(
+                "WARNING: this device does not keep the scope of {} ({scope}). While that key is listed, it cannot \
+                 answer about anyone who is off the roster of {}.",
+                context.names().label(&key),
+                view.team
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Makes an edit anew if the roster has changed under it, unless it says that a person was shown the old one.
@@ -130,19 +160,18 @@ pub fn has_changed(failure: &Failure) -> bool {
 
 pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result<Exit> {
     let keys = context.keys(&args.keys)?;
-    let exit = change(context, &args.team, None, args.signing, &keys, |view| {
+    let known = context.client()?.summaries(&keys)?;
+    change(context, &args.team, None, args.signing, &keys, |view| {
         if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
             return Err(no_such_team(&args.team));
         }
         Ok([members(view.roster.clone()), keys.clone()].concat())
     })?;
-    for member in context.client()?.team(&args.team)?.members {
-        if member.standing != Standing::Trusted && keys.contains(&member.key) {
-            let (key, standing) = (context.names().label(&member.key), describe::standing(member.standing));
-            context.output.advise(&format!("That does not let {key} in: it is {standing}."));
-        }
+    for member in known.iter().filter(|member| member.standing != Standing::Trusted) {
+        let (key, standing) = (context.names().label(&member.key), describe::standing(member.standing));
+        context.output.advise(&format!("That does not let {key} in: it is {standing}."));
     }
-    Ok(exit)
+    Ok(Exit::Yes)
 }
 
 pub fn remove(
@@ -150,7 +179,12 @@ pub fn remove(
     RosterChangeArgs { team, keys: typed, signing }: &RosterChangeArgs,
 ) -> Result<Exit> {
     let keys = context.keys(typed)?;
-    change(context, team, None, *signing, &keys, |view| {
+    let mut later_keys = Vec::new();
+    for (KeyName(name), key) in typed.iter().zip(&keys).filter(|(name, _)| name.0.parse::<Nickname>().is_ok())
+    {
+        later_keys.extend(context.client()?.later_keys(*key)?.keys.into_iter().map(|new| (name, new)));
+    }
+    let listed = change(context, team, None, *signing, &keys, |view| {
         let mut members = members(view.roster.clone());
         let left_out = first_unsettled(context, team)?.map(|flag| flag.left_out).unwrap_or_default();
         if let Some(stranger) = keys.iter().find(|key| !members.contains(key) && !left_out.contains(key)) {
@@ -162,28 +196,17 @@ pub fn remove(
         members.retain(|key| !keys.contains(key));
         Ok(members)
     })?;
-    let mut is_off = true;
-    for (KeyName(name), key) in typed.iter().zip(keys).filter(|(name, _)| name.0.parse::<Nickname>().is_ok())
-    {
-        is_off &= !tell_if_still_listed(context, team, name, key)?;
-    }
-    Ok(Exit::of(is_off))
-}
-
-/// A nickname stands for a device, but follows a new key only where that was enrolled. A thief can name anyone's key as
-/// its next, so a person decides about that one.
-fn tell_if_still_listed(context: &Context, team: &Scope, nickname: &str, old: Key) -> Result<bool> {
-    let listed = members(in_force(context, team)?);
-    let mut later = context.client()?.later_keys(old)?.keys;
-    later.retain(|new| listed.contains(new));
-    for new in &later {
+    // A nickname stands for a device, but follows a new key only where that was enrolled. A thief can name anyone's key as
+    // its next, so a person decides about that one.
+    later_keys.retain(|(_, new)| listed.contains(new));
+    for (nickname, new) in &later_keys {
         tracing::warn!(
             "`{nickname}` is an old key, which is now off the roster. Its device has asked for a NEW KEY, which is STILL \
              LISTED: {}\nIf that is the same device, run `meetsync roster remove {team} {new:.16}`.",
             context.names().full_label(new)
         );
     }
-    Ok(!later.is_empty())
+    Ok(Exit::of(later_keys.is_empty()))
 }
 
 /// This works when the device is stale. Signing is what refuses then.
@@ -211,11 +234,28 @@ pub fn signed(context: &Context, request: &RosterRequest) -> Result<FactView> {
 }
 
 pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
-    let page = context.client()?.conflicts(query)?;
+    let page =
+        if query.unsettled { context.client()?.conflicts(query)? } else { with_flags(context, query)? };
     let text = describe_conflicts(context, &page.shown, query.team.as_ref(), query.unsettled)?;
     context.output.result(&page, if text.is_empty() { "No conflicts." } else { &text })?;
     listing::tell_of_gap(context, page.gap);
     Ok(Exit::Yes)
+}
+
+/// A page of the versions that have two lists, together with the undone edits that `status` flags at any version.
+fn with_flags(context: &Context, query: &ConflictsQuery) -> Result<Held<Conflicts>> {
+    let (mut client, limit) =
+        (context.client()?, query.limit.unwrap_or(MAX_CONFLICTS).clamp(1, MAX_CONFLICTS - 1));
+    // One more of each shows where the next page starts.
+    let mut ask =
+        |unsettled| client.conflicts(&ConflictsQuery { unsettled, limit: Some(limit + 1), ..query.clone() });
+    let (flags, mut page) = (ask(true)?.shown.conflicts, ask(false)?);
+    let Conflicts { conflicts, more_conflicts } = &mut page.shown;
+    let place = |one: &Conflict| (one.team.clone(), Reverse(one.version));
+    *conflicts = flags.into_iter().chain(conflicts.drain(..)).unique_by(place).sorted_by_key(place).collect();
+    *more_conflicts = conflicts.get(limit).map(|next| Conflicts::cursor_text(next.cursor()));
+    conflicts.truncate(limit);
+    Ok(page)
 }
 
 fn first_unsettled(context: &Context, team: &Scope) -> Result<Option<Conflict>> {

@@ -12,7 +12,7 @@ from test_lacking_facts import TwoRegions
 
 TEAMS = "north/a", "north/b", "south/a"
 # They sign or store something. Their own tests have what they refuse.
-WRITING = """allowances battery bundles/catch-up bundles/vouch compaction consents console cosignatures datagram declare-current
+WRITING = """allowances battery bundles/catch-up bundles/vouch compaction consents console console-pairing cosignatures datagram declare-current
 declare-handed-in-again earlier-keys enrollment-batches enrollments facts facts-ahead handover/consent handover/late-copy
 handover/takeover meetings restart revocations revocations-for-later rosters signed-requests snapshots welcome"""
 # They describe this device, or hand out what it holds, and so claim nothing about the network.

@@ -67,6 +67,8 @@ struct Reach {
     pub key: Key,
     /// The peers that a meeting has shown to hold it, the latest first.
     pub reached: Vec<Reached>,
+    /// The revocation's signer, if that would otherwise be yet to meet. It has the revocation, unless it signed it for later.
+    pub unmet_signer: Option<Key>,
     /// The trusted admins and devices of this device's team and the key's team or region, of which no meeting has shown that.
     /// They may have it from someone else.
     pub yet_to_meet: Vec<Key>,

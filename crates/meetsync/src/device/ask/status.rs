@@ -1,10 +1,14 @@
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{AllowanceWarning, Device, DiskError, Error, Staleness};
-use crate::fact::{Key, NetworkId, Scope};
+use crate::fact::{Key, NetworkId, Role, Scope};
 use crate::meeting::Offer;
-use crate::store::Position;
+use crate::store::{Position, Subtree};
 use crate::trust::{Standing, Trust};
+
+/// A stolen admin can make up any number of teams.
+const OWN_TEAMS_ASKED: usize = 64;
 
 /// A look at a device. It works when the device is stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +41,8 @@ pub struct Status {
     /// Why some are refused, if only some are. Without either reason, every question is answered, except that
     /// a key other than its own may lack a recent bulletin, where one is demanded.
     pub partly_stale: Option<Staleness>,
-    /// Whether it answers about its own key, and about the roster of its own scope.
+    /// Whether it answers about its own key, and about the roster of its own scope. For an admin, also about each
+    /// roster within that scope. An admin of over 64 teams says so only if it answers about all that it keeps.
     pub answers_own_team: bool,
     /// Without it, the device meets only peers that already know its key. It comes in a welcome, or from the first
     /// such peer that has it.
@@ -72,8 +77,8 @@ impl Device {
             }
             context => context?.partial_staleness()?.or_else(|| self.lack_of_own_news()),
         };
-        let answers_own_team =
-            freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
+        let answers_own_team = freshness.is_ok()
+            && (partly_stale.is_none() || self.answers_own_team(&trust, partly_stale.as_ref())?);
         Ok(Status {
             network: self.network(),
             key: self.key(),
@@ -103,11 +108,23 @@ impl Device {
         }
     }
 
-    fn answers_own_team(&self, trust: &Trust) -> Result<bool, Error> {
+    fn answers_own_team(&self, trust: &Trust, partly_stale: Option<&Staleness>) -> Result<bool, Error> {
         let Some(own) = trust.best_grant(&self.key())? else { return Ok(false) };
-        match self.is_trusted(&own.key).and_then(|_| self.roster(&own.scope)) {
+        let mut teams = vec![own.scope.clone()];
+        // A coordinator's own scope has no roster, so an answer about that says nothing of its teams.
+        if own.role == Role::Admin && partly_stale != Some(&Staleness::NotKept) {
+            let alike = trust.view().teams_with_rosters_in(&Subtree::default(), &own.scope)?;
+            for team in alike.filter_ok(|team| own.scope.holds(team)) {
+                if teams.len() > OWN_TEAMS_ASKED {
+                    return Ok(false);
+                }
+                teams.push(team?);
+            }
+        }
+        let about_teams = |_| teams.iter().try_for_each(|team| self.roster(team).map(drop));
+        match self.is_trusted(&own.key).and_then(about_teams) {
             Err(Error::Stale(_)) => Ok(false),
-            answer => answer.map(|_| true),
+            answer => answer.map(|()| true),
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Tracks which peers a revocation has reached, as far as this device's own meetings prove.
 //!
-//! Nothing is recorded per revocation. Each meeting leaves one [`Proof`], which covers all that were held when it began.
+//! Nothing is recorded per revocation. Each meeting leaves one [`Proof`], which covers all that were held when it began,
+//! and those that the peer brought.
 //!
 //! Each proof also has a slot in a file, which is never synced. One that is lost, torn or of another log only makes
 //! the device claim less, and an old one is still true.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -25,15 +27,17 @@ const MAX_SPANS: usize = 8;
 /// What a slot has left beside the longest chain.
 const MAX_SPAN_BYTES: usize = 640;
 
-/// What a meeting has shown a peer to hold: the `marks` that were in the log up to `log_end`.
+/// What a meeting has shown a peer to hold: the `marks` that were in the log up to `log_end`, and what it `brought`.
 #[derive(Serialize, Deserialize)]
 struct Proof {
     peer: Subtree,
     marks: Vec<Span>,
     log_end: Position,
-    /// That of `log_end`. It shows whether the log is still the same.
+    /// That of [`Self::end`]. It shows whether the log is still the same.
     cursor: u64,
     date: Date,
+    /// The parts of the log that the peer filled. It comes last, where the slot of an earlier release has zeros.
+    brought: Vec<Range<Position>>,
     /// The uptime at which the meeting began, if that was since the start.
     #[serde(skip)]
     as_of: Option<Duration>,
@@ -43,19 +47,24 @@ struct Proof {
 }
 
 impl Proof {
+    /// How much of the log it speaks of.
+    fn end(&self) -> Position {
+        self.brought.iter().map(|part| part.end).fold(self.log_end, Position::max)
+    }
+
     fn covers(&self, span: &Span) -> bool {
         self.marks.iter().any(|marks| marks.start <= span.start && span.end <= marks.end)
     }
 
     fn replaces(&self, old: &Self) -> bool {
-        self.peer == old.peer && self.log_end >= old.log_end && old.marks.iter().all(|span| self.covers(span))
+        self.peer == old.peer && self.log_end >= old.end() && old.marks.iter().all(|span| self.covers(span))
     }
 
     fn is_of(&self, view: &View) -> Result<bool> {
         if let Some(known) = self.is_of_this_log.get() {
             return Ok(*known);
         }
-        let is_same = view.position_of(self.cursor)? == Some(self.log_end);
+        let is_same = view.position_of(self.cursor)? == Some(self.end());
         Ok(*self.is_of_this_log.get_or_init(|| is_same))
     }
 
@@ -78,6 +87,7 @@ impl ReachLog {
     fn record(
         &mut self,
         mut shared: SharedRevocations,
+        brought: Vec<Range<Position>>,
         view: &View,
         disk: &dyn Disk,
         clock: &dyn Clock,
@@ -93,6 +103,7 @@ impl ReachLog {
             marks: shared.marks.into_iter().collect(),
             log_end: shared.log_end,
             cursor: 0,
+            brought,
             date: clock.date().saturating_sub(lasted as Date),
             as_of: Some(shared.as_of),
             is_of_this_log: true.into(),
@@ -105,10 +116,10 @@ impl ReachLog {
             _ => 0,
         };
         // Most meetings prove nothing new, and write nothing.
-        if saved_up_to >= new.log_end || view.revoked_keys(saved_up_to..new.log_end, 1)?.is_empty() {
+        if saved_up_to >= new.end() || view.revoked_keys(saved_up_to..new.end(), 1)?.is_empty() {
             return Ok(());
         }
-        new.cursor = view.cursor_at(new.log_end)?;
+        new.cursor = view.cursor_at(new.end())?;
         write_slot(disk, slot, new)
     }
 
@@ -157,17 +168,18 @@ fn write_slot(disk: &dyn Disk, slot: usize, proof: &Proof) -> Result<()> {
 }
 
 impl Device {
-    pub(super) fn note_reach(&self, shared: SharedRevocations) {
+    pub(super) fn note_reach(&self, shared: SharedRevocations, brought: Vec<Range<Position>>) {
         let (store, clock) = (self.store(), &**self.clock());
-        if let Err(error) =
-            store.view().and_then(|view| self.0.reach.lock().record(shared, &view, store.disk(), clock))
+        if let Err(error) = store
+            .view()
+            .and_then(|view| self.0.reach.lock().record(shared, brought, &view, store.disk(), clock))
         {
             tracing::debug!(%error, "could not note whom the revocations have reached");
         }
     }
 
     /// The peers that a meeting has shown to hold the revocation of `key`, each with the age of the last such meeting,
-    /// the latest first. Others may have it too: only meetings that began after it was in force here count, and only
+    /// the latest first. Others may have it too: only the meeting that brought it and those that began later count, and only
     /// those since the store was last compacted or repaired. It works when stale.
     ///
     /// `None` unless `key` is a revoked root, admin or device whose sponsors are all trusted. Meetings compare no others.
@@ -186,7 +198,8 @@ impl Device {
         let (mut reach, mut peers) = (self.0.reach.lock(), Vec::new());
         reach.load(view, self.store().disk());
         for proof in reach.slots.iter().flatten() {
-            if marked_at < proof.log_end && proof.covers(&mark) && proof.is_of(view)? {
+            let has_brought_it = proof.brought.iter().any(|part| part.contains(&revocation.at));
+            if (has_brought_it || (marked_at < proof.log_end && proof.covers(&mark))) && proof.is_of(view)? {
                 peers.extend(proof.peer.last().map(|peer| (*peer, proof.age(&**self.clock()))));
             }
         }
@@ -206,6 +219,7 @@ mod tests {
             log_end: 1,
             cursor: 0,
             date: 0,
+            brought: Vec::new(),
             as_of: Some(Duration::ZERO),
             is_of_this_log: true.into(),
         }

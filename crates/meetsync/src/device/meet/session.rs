@@ -12,7 +12,7 @@ use super::worker::Worker;
 use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
-use crate::meeting::{Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
+use crate::meeting::{Brought, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
 use crate::store::{Generation, StoreError, Subtree};
 
 /// One side of a meeting, over any reliable byte stream.
@@ -39,6 +39,7 @@ pub struct Session {
     /// The peer, and the first bytes of the keys that it has called revoked.
     called_revoked: Mutex<(Subtree, Vec<[u8; 8]>)>,
     open: Arc<OpenMeeting>,
+    brought: Arc<Brought>,
 }
 
 impl Device {
@@ -58,6 +59,7 @@ impl Device {
             uncounted: Mutex::default(),
             was_complete: AtomicBool::new(false),
             called_revoked: Mutex::default(),
+            brought: Arc::default(),
         })
     }
 
@@ -93,6 +95,7 @@ impl Device {
             idle_timeout: inner.settings.idle_timeout,
             now: inner.platform.clock.uptime(),
             generation,
+            brought: None,
         }
     }
 }
@@ -135,6 +138,7 @@ impl Session {
             self.budgeted.meeting.lock().pipeline().clone(),
             self.budgeted.worker_turns(),
             self.open.clone(),
+            self.brought.clone(),
         )
     }
 
@@ -223,7 +227,7 @@ impl Session {
         self.device.note_called_revoked(&peer, &names);
         let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
-            self.device.note_reach(shared);
+            self.device.note_reach(shared, self.brought.parts());
         }
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
@@ -296,6 +300,7 @@ impl Session {
     fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
         self.budgeted.work(input_bytes, |meeting| {
             let host = self.device.host_in(Some(meeting.generation()), &self.budgeted);
+            let host = Host { brought: Some(&self.brought), ..host };
             let result = step(meeting, &host);
             meeting.end_call(self.now());
             self.act_on(meeting);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::budget::WorkerTurns;
 use crate::device::Device;
 use crate::device::maintain::resuming::OpenMeeting;
-use crate::meeting::{Job, Pipeline};
+use crate::meeting::{Brought, Host, Job, Pipeline, Share};
 
 /// Unpacks, checks and commits the facts that one [`Session`](super::session::Session) receives, on whichever threads
 /// call it. Once it is dropped, the session does that itself again.
@@ -14,6 +14,7 @@ pub struct Worker {
     pipeline: Arc<Pipeline>,
     turns: WorkerTurns,
     _open: Arc<OpenMeeting>,
+    brought: Arc<Brought>,
 }
 
 impl Worker {
@@ -22,9 +23,14 @@ impl Worker {
         pipeline: Arc<Pipeline>,
         turns: WorkerTurns,
         open: Arc<OpenMeeting>,
+        brought: Arc<Brought>,
     ) -> Self {
         pipeline.set_has_workers(true);
-        Self { device, pipeline, turns, _open: open }
+        Self { device, pipeline, turns, _open: open, brought }
+    }
+
+    fn host<'a>(&'a self, turn: &'a dyn Share) -> Host<'a> {
+        Host { brought: Some(&self.brought), ..self.device.host_in(self.pipeline.generation(), turn) }
     }
 
     #[cfg(feature = "internals")]
@@ -35,7 +41,7 @@ impl Worker {
     /// Does one job of this kind, and returns whether there was one. The session may then have more to transmit.
     pub fn work_on(&self, job: Job) -> bool {
         let turn = self.turns.outside();
-        self.pipeline.work_on(&self.device.host_in(self.pipeline.generation(), &turn), job)
+        self.pipeline.work_on(&self.host(&turn), job)
     }
 
     /// How many threads should [`serve`](Self::serve) now.
@@ -52,7 +58,7 @@ impl Worker {
             if !self.turns.is_admitted() && self.work_on(Job::CommitPushed) {
                 on_result();
             } else if let Some(turn) = self.turns.take() {
-                let host = self.device.host_in(self.pipeline.generation(), &turn);
+                let host = self.host(&turn);
                 self.pipeline.work(&host, || turn.is_alone(), &on_result);
             } else {
                 self.pipeline.give_up_memory();

@@ -141,7 +141,8 @@ impl Device {
         }
         let dropped: BTreeSet<_> = old.iter().filter(|key| !roster.lists(key)).collect();
         let mut replaced = BTreeSet::new();
-        for key in members.iter().filter(|key| old.binary_search(key).is_err() && !confirmed.contains(key)) {
+        for key in members.iter().filter(|key| old.binary_search(key).is_err()) {
+            // Also for a confirmed key. Its earlier one would otherwise count as dropped, and so would the device.
             let earlier = if dropped.is_empty() { Vec::new() } else { self.earlier_keys(*key)? };
             if earlier.iter().any(|one| dropped.contains(&one.key)) {
                 // A key that an edit has added answers for none before it, and so neither does the one that replaces it.
@@ -155,7 +156,9 @@ impl Device {
                     earlier.iter().filter(|one| dropped.contains(&one.key) || !overruled.contains(&one.key));
                 edit.changes.extend(counted.map(|one| (*key, Change::Replaces(one.key))));
                 replaced.extend(earlier.iter().map(|one| one.key));
-            } else if have_read || !trust.was_dropped_by_another(team, key, &self.key())? {
+            } else if !confirmed.contains(key)
+                && (have_read || !trust.was_dropped_by_another(team, key, &self.key())?)
+            {
                 // Otherwise it may come from a list that is older than the removal, which must then be flagged.
                 edit.changes.push((*key, Change::Added));
             }

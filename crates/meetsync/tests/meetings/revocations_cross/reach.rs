@@ -32,6 +32,31 @@ fn only_a_meeting_that_began_after_the_revocation_counts() {
 }
 
 #[test]
+fn the_peer_that_brings_a_revocation_has_it_but_not_one_that_came_from_elsewhere() {
+    both_ways(|order| {
+        // The first few are announced, and the rest cross as facts.
+        for count in [1, 60] {
+            let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+            let [admin, later, mate, ..] = &net.teams[0][..] else { unreachable!() };
+            let stolen: Vec<_> = (0..count).map(|_| net.enroll(&net.root, Role::Device)).collect();
+            let enrollments: Vec<_> = stolen.iter().map(Member::enrollment).collect();
+            let here = net.device_on(disk.clone(), admin, &enrollments);
+            let carrier = net.device(mate, &enrollments);
+            give(&carrier, &stolen.iter().map(|key| net.revoke(&net.root, key)).collect::<Vec<_>>());
+            let [dialer, listener] = order([&here, &carrier]);
+            net.meet(dialer, listener, 30.0).assert_both(Outcome::Complete);
+            give(&here, &[net.revoke(admin, later)]);
+            let check = |here: Device| {
+                assert!(stolen.iter().all(|key| reached(&here, key) == Some(vec![mate.key()])), "of {count}");
+                assert_eq!(reached(&here, later), Some(vec![]));
+            };
+            check(here);
+            check(net.restart(disk, admin, settings()));
+        }
+    });
+}
+
+#[test]
 fn a_meeting_before_the_keys_enrollment_came_does_not_count() {
     let net = Network::new();
     let ((here, peer), stolen) = (net.pair(&[]), net.enroll(&net.root, Role::Device));

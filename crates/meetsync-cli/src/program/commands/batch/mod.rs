@@ -51,7 +51,7 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
         }
         if !args.yes {
             context.output.confirm(&format!(
-                "{}\nWhoever could write to that folder could have put a request of their own there. Sign?",
+                "{}\nEach enrollment lasts until its key is revoked.\nWhoever could write to that folder could have put a request of their own there. Sign?",
                 account(&plan, "To sign", &new_teams)
             ))?;
         }
@@ -72,6 +72,7 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
         "rosters": plan.rosters.iter().map(|next| &next.team).collect_vec(),
         "left_out": plan.left_out,
         "unlisted": plan.unlisted,
+        "unread_columns": sheet.other_columns,
     });
     context
         .output

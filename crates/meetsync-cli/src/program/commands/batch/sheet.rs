@@ -21,6 +21,9 @@ const COLUMNS: [&str; 6] = ["request", "label", "team", "role", "scope", "key"];
 /// Where a comma is the decimal sign, spreadsheets write semicolons. Cells that are copied out of one have tabs.
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
 const BAD_QUOTE: &str = "a quote is not closed, or is out of place; put quotes around the whole cell, and double each quote inside it";
+/// Beside any word that begins with `expir`.
+const WORDS_FOR_AN_END: [&str; 10] =
+    ["until", "till", "end", "ends", "valid", "validity", "deadline", "duration", "lifetime", "ttl"];
 const MISTAKES_SHOWN: usize = 20;
 
 pub struct SheetRow {
@@ -90,6 +93,15 @@ pub fn read(path: &Path) -> Result<Sheet> {
         }
     }
     refuse(&mistakes)?;
+    if let Some(head) =
+        filled.iter().sorted().filter_map(|place| header.cells.get(*place)).find(|it| names_an_end(it))
+    {
+        return Err(Failure::Usage(format!(
+            "nothing was signed, since the column {head:?} seems to say when access ends, and an enrollment lasts until \
+             its key is revoked. To end many at once, have an admin of their own enroll them, and revoke that admin on \
+             the day. To enroll them for good, remove or rename the column"
+        )));
+    }
     let others = heads.into_iter().enumerate().filter_map(|(place, head)| match head.as_str() {
         "" => filled.contains(&place).then(|| format!("column {} (no name)", place + 1)),
         name => (!COLUMNS.contains(&name)).then_some(head),
@@ -109,6 +121,17 @@ fn misspelt(heads: &[String]) -> Option<(String, &'static str)> {
         let contains = lower.match_indices(column).any(|(at, _)| column != "key" || ends_a_word(at));
         (contains || strsim::osa_distance(&lower, column) == 1).then_some((lower, column))
     })
+}
+
+/// Such as `expires`, `Valid to` or `endDate`.
+fn names_an_end(head: &str) -> bool {
+    let lower = head.to_lowercase();
+    let mut words = lower.split(|c: char| !c.is_alphabetic());
+    lower.contains("expir")
+        || words.any(|word| {
+            let first = ["date", "until", "till", "to"].iter().find_map(|last| word.strip_suffix(last));
+            [Some(word), first].iter().flatten().any(|word| WORDS_FOR_AN_END.contains(word))
+        })
 }
 
 /// The first row with a cell `request`, and the separator under which it has that.

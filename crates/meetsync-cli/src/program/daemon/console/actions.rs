@@ -15,7 +15,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use meetsync::fact::{Key, Label, Role, Scope};
 use meetsync::{MovePlan, Standing};
-use meetsync_cli::api::{self, ErrorCode};
+use meetsync_cli::api::{self, ApiError, ConsolePaired, ConsolePairing, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -28,6 +28,7 @@ use crate::daemon::routes::plumbing::{Json, Reply, blocking, respond};
 pub fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route("/console/invitation", get(tickets::invitation))
+        .route("/console/pairing", post(pair))
         .route("/console/phone", get(addresses).post(open_for_phone))
         .route("/console/qr", post(tickets::draw))
         .route("/console/request", get(tickets::own_request))
@@ -57,11 +58,26 @@ async fn open_for_phone(
     Extension(endpoint): Extension<Arc<Endpoint>>,
     Json(PhoneRequest { address }): Json<PhoneRequest>,
 ) -> Reply {
-    let terms = endpoint.terms.lock().clone();
-    if terms.certificate.is_some() {
-        return Err(ErrorCode::Forbidden.because("only the device itself can let a phone in").into());
+    require_own_screen(&endpoint)?;
+    let closing = endpoint.terms.lock().closing;
+    respond(&node.console.open_beside(node.clone(), Some(address), closing)?)
+}
+
+async fn pair(
+    State(node): State<Arc<Node>>,
+    Extension(endpoint): Extension<Arc<Endpoint>>,
+    Json(ConsolePairing { digits }): Json<ConsolePairing>,
+) -> Reply {
+    require_own_screen(&endpoint)?;
+    node.console.pair(&digits)?;
+    respond(&ConsolePaired { paired: true })
+}
+
+fn require_own_screen(endpoint: &Endpoint) -> Result<(), ApiError> {
+    match endpoint.terms.lock().certificate {
+        Some(_) => Err(ErrorCode::Forbidden.because("only the device itself can let a phone in")),
+        None => Ok(()),
     }
-    respond(&node.console.open_beside(node.clone(), Some(address), terms.closing)?)
 }
 
 #[derive(Deserialize)]

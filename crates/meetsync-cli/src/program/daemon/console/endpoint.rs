@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
-use super::gate::{self, Gate};
+use super::gate::{self, Gate, NotPaired};
 use super::phone::Certificate;
 use super::{actions, files};
 use crate::daemon::Node;
@@ -36,11 +36,11 @@ const MAX_CONNECTIONS: usize = 64;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// Timers stand still while the machine sleeps, so the closing time is checked against the clock.
 const CLOSING_CHECK: Duration = Duration::from_secs(10);
-/// Time to send an explanation before closing an endpoint whose code was used twice.
+/// Time to send an explanation before closing an endpoint whose token has become void.
 const CLOSING_DELAY: Duration = Duration::from_secs(1);
 
 /// Dropping it ends the task.
-pub struct AbortOnDrop(AbortHandle);
+struct AbortOnDrop(AbortHandle);
 
 impl AbortOnDrop {
     fn spawn(work: impl Future<Output = ()> + Send + 'static) -> Self {
@@ -69,7 +69,13 @@ pub struct Endpoint {
     pub listener: TcpListener,
     tls: Option<TlsAcceptor>,
     api: Router,
-    code_used_twice: Notify,
+    voided: Notify,
+}
+
+/// An endpoint that was opened. Dropping this closes it, and so does its time.
+pub struct Opened {
+    _task: AbortOnDrop,
+    pub endpoint: Weak<Endpoint>,
 }
 
 struct Connection {
@@ -82,7 +88,7 @@ impl Endpoint {
         node: Arc<Node>,
         listener: std::net::TcpListener,
         terms: EndpointState,
-    ) -> io::Result<AbortOnDrop> {
+    ) -> io::Result<Opened> {
         listener.set_nonblocking(true)?;
         let closing = terms.closing;
         let endpoint = Arc::new(Self {
@@ -90,19 +96,29 @@ impl Endpoint {
             tls: terms.certificate.as_ref().map(Certificate::acceptor).transpose()?,
             terms: terms.into(),
             api: routes::router(node.clone()).merge(actions::router(node)),
-            code_used_twice: Notify::new(),
+            voided: Notify::new(),
         });
-        Ok(AbortOnDrop::spawn(async move {
-            let used_twice = async {
-                endpoint.code_used_twice.notified().await;
+        let weak = Arc::downgrade(&endpoint);
+        let task = AbortOnDrop::spawn(async move {
+            let voided = async {
+                endpoint.voided.notified().await;
                 tokio::time::sleep(CLOSING_DELAY).await;
             };
             tokio::select! {
                 () = endpoint.accept() => {}
                 () = wait_until(closing) => tracing::info!("the console's time is up"),
-                () = used_twice => tracing::warn!("the phone's link was used twice, so it has ended"),
+                () = voided => tracing::warn!("the phone's link has ended, since it was used twice or its digits were wrong"),
             }
-        }))
+        });
+        Ok(Opened { _task: task, endpoint: weak })
+    }
+
+    pub fn pair(&self, typed: &str) -> Result<(), NotPaired> {
+        let paired = self.terms.lock().gate.pair(typed);
+        if matches!(paired, Err(NotPaired::WrongDigits)) {
+            self.voided.notify_one();
+        }
+        paired
     }
 
     /// When there are too many connections, the oldest that has not shown the token is closed. So a stranger
@@ -167,6 +183,9 @@ impl Endpoint {
         if (method, path) == (&Method::POST, "/console/enter") {
             return self.enter(headers);
         }
+        if (method, path) == (&Method::GET, "/console/link") {
+            return self.describe_link(headers);
+        }
         self.terms.lock().gate.check_token(headers)?;
         has_shown_token.store(true, Relaxed);
         gate::check_endpoint(method, path)?;
@@ -177,14 +196,23 @@ impl Endpoint {
 
     fn enter(&self, headers: &HeaderMap) -> Reply {
         let Some(token) = self.terms.lock().gate.trade_code(headers)? else {
-            self.code_used_twice.notify_one();
+            self.voided.notify_one();
             return Err(Rejection::from(ErrorCode::Forbidden.because(
                 "this code has been used already, so the console is now closed to all phones. If that was not you, \
-                 look on the device for changes that you did not make. Then make a new code there",
+                 someone has a picture of it. Make a new code on the device",
             )));
         };
-        tracing::info!("a phone has entered the console");
+        tracing::info!("a phone has used the console's code");
         respond(&serde_json::json!({ "token": token }))
+    }
+
+    /// All that a token can read before it is paired.
+    fn describe_link(&self, headers: &HeaderMap) -> Reply {
+        let terms = self.terms.lock();
+        let seconds_left = terms.closing.saturating_sub(SystemClock.uptime()).as_secs();
+        respond(
+            &serde_json::json!({ "digits": terms.gate.digits_for(headers)?, "seconds_left": seconds_left }),
+        )
     }
 }
 

@@ -38,6 +38,8 @@ const READS: &[&str] = &[
 const POSTS: &[&str] =
     &["/v1/earlier-keys", "/v1/revocations", "/v1/rosters", "/v1/summaries", "/v1/urgent-export"];
 
+pub const DIGITS: usize = 6;
+
 const WRONG_SECRET: &str = "the console's secret is missing or wrong; run `meetsync console` for a new link";
 
 /// The page may load only its own files, call only its own origin, and never turn text into markup.
@@ -64,18 +66,30 @@ pub struct Gate {
     /// that gives the token once.
     code: Option<String>,
     is_code_used: bool,
+    /// Only for a phone, until it is paired. The phone that has used the code shows these, and its token is void until
+    /// they are typed on the device. Whoever has only photographed the code cannot type there.
+    digits: Option<String>,
+}
+
+/// Why a phone was not paired.
+pub enum NotPaired {
+    /// No link is waiting for digits.
+    NotWaiting,
+    /// The token is now void for good.
+    WrongDigits,
 }
 
 impl Gate {
     pub fn for_this_machine(address: SocketAddr) -> Result<Self, getrandom::Error> {
         let (host, origin) = (address.to_string(), format!("http://{address}"));
-        Ok(Self { host, origin, token: secret()?, code: None, is_code_used: false })
+        Ok(Self { host, origin, token: secret()?, code: None, is_code_used: false, digits: None })
     }
 
     pub fn for_phone(address: SocketAddr) -> Result<Self, getrandom::Error> {
         Ok(Self {
             origin: format!("https://{address}"),
             code: Some(secret()?),
+            digits: Some(format!("{:0DIGITS$}", getrandom::u64()? % 10_u64.pow(DIGITS as u32))),
             ..Self::for_this_machine(address)?
         })
     }
@@ -102,7 +116,26 @@ impl Gate {
 
     /// For every request but those for the page's files, which hold nothing of this device.
     pub fn check_token(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        require(bears(headers, &self.token), WRONG_SECRET)
+        require(
+            self.digits_for(headers)?.is_none(),
+            "this phone is not paired yet; type its six digits on the device",
+        )
+    }
+
+    /// What the bearer of the token has yet to get typed on the device, if anything.
+    pub fn digits_for(&self, headers: &HeaderMap) -> Result<Option<&str>, ApiError> {
+        require(!self.token.is_empty(), "this link has been closed; make a new code on the device")?;
+        require(bears(headers, &self.token), WRONG_SECRET).map(|()| self.digits.as_deref())
+    }
+
+    /// There is one try, so a stranger's phone gets in by chance once in a million.
+    pub fn pair(&mut self, typed: &str) -> Result<(), NotPaired> {
+        let digits = self.digits.take().filter(|_| !self.token.is_empty()).ok_or(NotPaired::NotWaiting)?;
+        if !(self.is_code_used && digits == typed) {
+            (self.token, self.is_code_used) = (String::new(), true);
+            return Err(NotPaired::WrongDigits);
+        }
+        Ok(())
     }
 
     /// Trades the code for the token. If the code has been used already, one of the two users is a stranger

@@ -20,15 +20,15 @@ use meetsync_cli::api::{ApiError, ConsoleLink, ErrorCode};
 use parking_lot::Mutex;
 
 use super::Node;
-use endpoint::{AbortOnDrop, Endpoint, EndpointState};
-use gate::Gate;
+use endpoint::{Endpoint, EndpointState, Opened};
+use gate::{DIGITS, Gate, NotPaired};
 use phone::Certificate;
 pub use phone::local_addresses;
 
 #[derive(Default)]
 pub struct Console {
-    local: Mutex<Option<AbortOnDrop>>,
-    phone: Mutex<Option<AbortOnDrop>>,
+    local: Mutex<Option<Opened>>,
+    phone: Mutex<Option<Opened>>,
     /// The endpoint through which a rescue was asked for, while that rescue runs.
     kept: Mutex<Option<restart::Kept>>,
 }
@@ -79,6 +79,23 @@ impl Console {
         tracing::info!(address = %listener.local_addr()?, "the console is open");
         *place.lock() = Some(Endpoint::open(node, listener, terms)?);
         Ok(())
+    }
+
+    /// Lets in the phone that shows these digits. Any others close its link. Text that is not six digits is no try.
+    pub fn pair(&self, typed: &str) -> Result<(), ApiError> {
+        let digits: String = typed.split_whitespace().collect();
+        if digits.len() != DIGITS || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(ErrorCode::BadRequest.because("type the six digits that your phone shows"));
+        }
+        let endpoint = self.phone.lock().as_ref().and_then(|opened| opened.endpoint.upgrade());
+        let paired = endpoint.map_or(Err(NotPaired::NotWaiting), |endpoint| endpoint.pair(&digits));
+        paired.inspect(|()| tracing::info!("a phone is paired with the console")).map_err(|why| match why {
+            NotPaired::NotWaiting => ErrorCode::NotFound
+                .because("no phone is waiting to be paired; unless yours is in already, make a new code"),
+            NotPaired::WrongDigits => ErrorCode::Forbidden.because(
+                "no phone was given those digits, so the link is now closed and no phone is in; make a new code",
+            ),
+        })
     }
 
     pub fn close(&self) {

@@ -6,8 +6,8 @@ use axum::extract::State;
 use meetsync::platform::{Clock, SystemClock};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
-    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Held, Nicknames, SearchQuery, TeamQuery,
-    TeamView,
+    ApiError, ConsoleLink, ConsolePaired, ConsolePairing, ConsoleRequest, ErrorCode, Found, Held, Nicknames,
+    SearchQuery, TeamQuery, TeamView,
 };
 
 use super::Shared;
@@ -54,4 +54,17 @@ pub async fn console(State(node): Shared, Json(request): Json<ConsoleRequest>) -
     }
     let closing = SystemClock.uptime() + Duration::from_secs(request.for_seconds.into());
     respond(&node.console.open(node.clone(), request.phone, closing)?)
+}
+
+/// Lets a phone into the console, by the six digits that it shows. Wrong digits close its link.
+#[utoipa::path(
+    post, path = "/v1/console-pairing", request_body = ConsolePairing,
+    responses((status = OK, body = ConsolePaired))
+)]
+pub async fn pair_console(
+    State(node): Shared,
+    Json(ConsolePairing { digits }): Json<ConsolePairing>,
+) -> Reply {
+    node.console.pair(&digits)?;
+    respond(&ConsolePaired { paired: true })
 }

@@ -66,7 +66,7 @@ pub async fn status(State(node): Shared) -> Reply {
             lacks_passphrase: node.folder.lacks_passphrase()
                 || (node.listen.is_some() && node.folder.has_wrong_passphrase_file()),
             maintaining: maintenance::is_under_way(node),
-            conflicts: Conflicts { conflicts, more_conflicts: next.map(cursor_text) },
+            conflicts: Conflicts { conflicts, more_conflicts: next.map(Conflicts::cursor_text) },
         })
     })
     .await
@@ -118,7 +118,7 @@ fn page(
     limit: usize,
 ) -> Result<Conflicts, ApiError> {
     let page = device.conflicts(team, from, limit)?;
-    Ok(Conflicts { conflicts: page.conflicts, more_conflicts: page.next.map(cursor_text) })
+    Ok(Conflicts { conflicts: page.conflicts, more_conflicts: page.next.map(Conflicts::cursor_text) })
 }
 
 fn unsettled_page(
@@ -128,11 +128,7 @@ fn unsettled_page(
     limit: usize,
 ) -> Result<Conflicts, ApiError> {
     let ConflictPage { conflicts, next } = device.inspect()?.unsettled_conflicts(team, from, limit)?;
-    Ok(Conflicts { conflicts, more_conflicts: next.map(cursor_text) })
-}
-
-fn cursor_text(ConflictCursor { team, version }: ConflictCursor) -> String {
-    format!("{team}:{version}")
+    Ok(Conflicts { conflicts, more_conflicts: next.map(Conflicts::cursor_text) })
 }
 
 fn parse_cursor(text: &str) -> Result<ConflictCursor, ApiError> {

@@ -125,6 +125,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(browsing::names))
         .routes(routes!(browsing::team))
         .routes(routes!(browsing::console))
+        .routes(routes!(browsing::pair_console))
         .routes(routes!(openapi::openapi))
 }
 

@@ -198,7 +198,7 @@ impl Pipeline {
         let deliveries = self.unlocked(state, || match host.view() {
             // After any other failure the commit must be tried, since it keeps the revocations.
             Err(StoreError::Rewritten) => Err(StoreError::Rewritten),
-            _ => host.ledger.commit(checked, host.pause()),
+            _ => host.commit(checked),
         });
         state.is_committing = false;
         match deliveries {

@@ -6,9 +6,18 @@ const GONE = isOnPhone
   ? "The device does not answer. See that this phone is on its Wi-Fi. If the link has ended, scan a new code on the device."
   : "The device does not answer. See that `meetsync serve` runs, then run `meetsync console` for a new link.";
 
+const EXPIRED = isOnPhone
+  ? "This link has expired. Scan a new code on the device."
+  : "This link has expired. Run `meetsync console` for a new one.";
+
 const SILENCE_MS = 5000;
 
 let entered;
+// The device closes the port then, which would look like any other silence.
+let expiresAt = Infinity;
+let isPaired = false;
+let onPaired;
+const paired = new Promise((resolve) => (onPaired = resolve));
 
 // A phone's link holds a code, which gives the token once. Calls wait for that, and fail if it does.
 export function takeToken() {
@@ -28,7 +37,7 @@ async function whileAnswering(work) {
     while (!(await Promise.race([isDone, pause()]))) await Promise.race([isDone, ping()]);
     return await work;
   } catch {
-    throw Object.assign(new Error(GONE), { code: "gone" });
+    throw Object.assign(new Error(Date.now() < expiresAt ? GONE : EXPIRED), { code: "gone" });
   }
 }
 
@@ -58,11 +67,22 @@ export const upload = (path, body) => json(call(path, { method: "POST", body }))
 
 export const post = (path, body) => upload(path, JSON.stringify(body));
 
+// What must be typed on the device before this page can do anything, if that is still to come.
+export async function pairingDigits() {
+  if (isPaired) return null;
+  const askedAt = Date.now();
+  const { digits, seconds_left } = await get("/console/link");
+  [expiresAt, isPaired] = [askedAt + 1000 * seconds_left, !digits];
+  if (isPaired) onPaired();
+  return digits;
+}
+
 // Has the device run one of its commands.
 export const run = (action, details) => post("/console/run", { action, ...details });
 
 // Calls `onChange` when events come, until the stream ends. `EventSource` cannot send the secret.
 export async function follow(onChange) {
+  await paired;
   const reader = (await call("events")).body.getReader();
   while (!(await reader.read()).done) onChange();
 }

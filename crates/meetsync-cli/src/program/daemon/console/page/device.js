@@ -68,7 +68,7 @@ function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds },
   if (partly_stale) {
     const what = answers_own_team
       ? "This device answers about its own team, but refuses some other questions. "
-      : "This device refuses questions, also about its own team. ";
+      : "This device refuses some questions, maybe also about its own team. ";
     return headline("warn", "Partly stale", what, whyStale(partly_stale));
   }
   if (!stale) {

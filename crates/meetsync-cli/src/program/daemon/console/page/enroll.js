@@ -49,7 +49,17 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
       el("option", { value: "yes" }, "Put it on this team's roster"),
     );
     listing.value = old && (lacksPlace || place?.was_dropped) ? "" : "yes";
-    const team = el("input", { value: scope, autocapitalize: "none", spellcheck: false });
+    // A coordinator's own scope is a region, and no team.
+    const view = scope && (await get("team", { team: scope }));
+    const teams = isInherited || view.roster ? [] : await otherTeams(own, scope);
+    const team = el("input", { value: teams.length ? "" : scope, autocapitalize: "none", spellcheck: false });
+    const choice = el(
+      "select",
+      { onchange: () => (team.value = choice.value) },
+      el("option", { value: "" }, "Choose…"),
+      teams.map((name) => el("option", { value: name }, name)),
+    );
+    team.oninput = () => (choice.value = teams.includes(team.value) ? team.value : "");
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     const role = el(
       "select",
@@ -61,7 +71,9 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
     role.onchange = () => {
       if (old && !isInherited && role.value === "admin" && team.value === scope) team.value = "";
     };
-    const newTeam = Object.assign(checkbox("Start a new team of this name"), { hidden: true });
+    // In any other case the tick appears only with the reason to think twice.
+    const isNewTeam = view && !old && !teams.length && !view.roster && !view.stale && !isInConflict(view);
+    const newTeam = Object.assign(checkbox("Start a new team of this name", { value: isNewTeam ? scope : "" }), { hidden: !isNewTeam });
 
     const putBack = Object.assign(checkbox("It belongs in this team all the same"), { hidden: true });
     // The team may be another than the one that was looked at, or a removal may have come since.
@@ -85,8 +97,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
       if (!terms.label && (asked || (inherits && was.label))) throw new Error("give it a name, such as an asset tag");
       if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
       checkScope(terms.scope, own);
-      const expected = [...own.adminOf, was?.scope];
-      const new_team = terms.team !== null && (await checkTeam(terms.team, expected, old && { old, new: key }, newTeam));
+      const new_team = terms.team !== null && (await checkTeam(terms.team, old && { old, new: key }, newTeam));
       if (terms.team) await checkPlace(terms.team);
       const even_if_revoked = Boolean(revoked);
       showEnrolled(key, terms, was, await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }));
@@ -107,6 +118,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
         : name && el("p", `On this device, it gets the nickname “${name}”, unless another key has that.`),
       place?.was_dropped &&
         banner("warn", `It may have been dropped from ${scope}`, "A later roster left its old key out."),
+      teams.length > 0 && field("Choose one of your teams, or type its name below", choice),
       field("Team", team),
       newTeam,
       putBack,
@@ -149,19 +161,24 @@ async function doubtAboutRole(old) {
   );
 }
 
+// The teams within an admin's scopes, other than `first`.
+async function otherTeams(own, first) {
+  const { teams } = await get("coverage");
+  return teams.map(({ team }) => team).filter((team) => team !== first && maySign(own, team));
+}
+
 function checkScope(team, own) {
   if (!/^[a-z0-9-]+(\/[a-z0-9-]+)*$/.test(team)) throw new Error("give a team's name, such as north/team-17");
   if (!maySign(own, team)) throw new Error(`this device can add only to ${own.adminOf.join(", ")} and the teams below`);
 }
 
-// Says whether the team's first roster is to be signed. Neither a slip in typing nor a lack of facts may start a team: a
-// second first roster conflicts with the real one, and then neither is in force.
-async function checkTeam(team, expected, rescue, newTeam) {
+// Says whether the team's first roster is to be signed. Only a tick starts a team, and no default, slip in typing or lack
+// of facts: a second first roster conflicts with the real one, and then neither is in force.
+async function checkTeam(team, rescue, newTeam) {
   const view = await get("team", { team });
   if (isInConflict(view))
     throw new Error("two admins changed this team's roster at once. Settle that first, under “My team”");
   if (view.roster) return false;
-  if (!view.stale && expected.includes(team)) return true;
   // All of a team's rosters may have fallen with the admin above the key that is rescued.
   const place = rescue && (await get("successor-roster", { team, ...rescue }));
   if (place?.was_listed || place?.was_dropped || place?.may_be_dropped) return false;
@@ -175,14 +192,22 @@ async function checkTeam(team, expected, rescue, newTeam) {
   );
 }
 
-function earlierKeys(key, earlier) {
+async function earlierKeys(key, earlier) {
   if (!earlier) return banner("warn", "Its earlier keys could not be read", "It may have one that is not revoked.");
-  const { to_end, left } = earlier;
+  const { to_end } = earlier;
+  const known = await summaries(earlier.left).catch(() => []);
+  const cutOff = known.filter(({ standing }) => standing === "cut_off").map(({ key }) => key);
+  const left = earlier.left.filter((key) => !cutOff.includes(key));
   const work = async () => {
     const now = await post("earlier-keys", { key, keys: to_end });
-    step("Its earlier keys are revoked", () => [keyList(to_end), earlierKeys(key, now), actions(cancel("Done"))]);
+    step("Its earlier keys are revoked", async () => [keyList(to_end), await earlierKeys(key, now), actions(cancel("Done"))]);
   };
   return [
+    cutOff.length > 0 && [
+      el("h3", cutOff.length > 1 ? "Its old keys stay cut off" : "Its old key stays cut off"),
+      el("p", "No device that has heard of the revocation above trusts such a key."),
+      keyList(cutOff),
+    ],
     left.length > 0 && [
       el("h3", "Earlier keys that are not revoked"),
       el("p", "Each is an admin's, or this device is not above it. If it is still trusted, the admins above it are told."),
@@ -202,14 +227,14 @@ function earlierKeys(key, earlier) {
 }
 
 const showEnrolled = (key, { team }, was, { successor, roster, earlier_keys }) =>
-  step(was ? "It is rescued" : "It is added", () => [
+  step(was ? "It is rescued" : "It is added", async () => [
     keyList([key]),
     banner(
       "good",
       roster ? `It is on the roster of ${team ?? successor.team}` : "It is enrolled, and on no roster",
       "It learns that when the two devices meet, so keep them on the same Wi-Fi or hotspot.",
     ),
-    earlierKeys(key, earlier_keys),
+    await earlierKeys(key, earlier_keys),
     successor?.not_carried_over.length > 0 && [
       el("p", "The roster that fell also listed these. If they belong, edit the roster:"),
       keyList(successor.not_carried_over),

@@ -13,6 +13,7 @@ import {
   duration,
   el,
   figures,
+  gapNote,
   headline,
   holds,
   keyLink,
@@ -26,7 +27,7 @@ import {
 const DAY = 86400;
 // What the field guide has a depot demand.
 const OLD_BULLETIN = 3 * DAY;
-const SILENT_LISTED = 8;
+const TEAMS_LISTED = 8;
 
 // With the name of a region, it shows that one alone, with all its teams.
 export async function fleetView(name, { keep }) {
@@ -36,7 +37,7 @@ export async function fleetView(name, { keep }) {
     one.isKept = one.isWhole || keep.some((scope) => holds(one.region, scope));
   }
   const region = fleet.regions.find(({ region }) => region === name);
-  if (name && !region) return headline("plain", "No such region", "No trusted key is enrolled there.");
+  if (name && !region) return headline("plain", "No such region", "No key is enrolled there.");
   return [
     el("h1", name ? [el("small", el("a", { href: "#/fleet/" }, "The fleet")), name] : "The fleet"),
     el("p.quiet", "This is what has reached this device, by the dates that the signers claim."),
@@ -49,23 +50,29 @@ export async function fleetView(name, { keep }) {
         `Left out as dated ahead: ${count(fleet.dated_ahead, "fact")}`,
         `This device takes today to be ${date(fleet.now)}.`,
       ),
-    name ? oneRegion(fleet, region) : allRegions(fleet),
+    name ? oneRegion(fleet, region) : allRegions(fleet, keep),
+    fleet.gap === "cut_off" && gapNote(fleet, "teams that are cut off"),
   ];
 }
 
-function allRegions(fleet) {
+function allRegions(fleet, keep) {
   const regions = fleet.regions.filter(({ region }) => region);
   const roots = fleet.regions.find(({ region }) => !region)?.signers ?? [];
   const teams = regions.flatMap(({ teams }) => teams);
   const silent = byLastSigned(teams.filter(({ silent }) => silent));
+  const cutOff = regions.flatMap(({ cut_off }) => cut_off);
+  const isOverdue = ({ coordinator_cut_off, signers: [first] }) => coordinator_cut_off || (first && isOld(fleet, first));
+  const andMore = (all) =>
+    all.length > TEAMS_LISTED && el("p.quiet", `And ${number(all.length - TEAMS_LISTED)} more. Each region’s page lists its own.`);
   return [
     el(
       "section.card",
       figures({
         Regions: number(regions.length),
-        "Bulletin overdue": number(regions.filter(({ isKept, signers: [first] }) => isKept && first && isOld(fleet, first)).length),
-        Teams: number(teams.length),
-        Silent: number(silent.length),
+        "Bulletin overdue": number(regions.filter((region) => region.isKept && isOverdue(region)).length),
+        Teams: number(teams.length + cutOff.length),
+        "Cut off": number(cutOff.length),
+        "Signed nothing": number(silent.length),
       }),
     ),
     regions.length > 0 &&
@@ -79,20 +86,27 @@ function allRegions(fleet) {
       ),
     columns(
       [
-        card(
-          "Silent longest",
-          silent.length > 0 && el("p.quiet", "A silent team may be out of reach, or may have had nothing to sign."),
-          rows(
-            silent.slice(0, SILENT_LISTED).map((team) => teamRow(fleet, team)),
-            "No team is silent.",
+        cutOff.length > 0 &&
+          card(
+            "Teams that are cut off",
+            el("p.quiet", "No trusted key is left in them. Each device needs a rescue, in person."),
+            rows(cutOff.slice(0, TEAMS_LISTED).map(cutOffRow)),
+            andMore(cutOff),
           ),
-          silent.length > SILENT_LISTED &&
-            el("p.quiet", `And ${number(silent.length - SILENT_LISTED)} more. Each region’s page lists its own.`),
+        card(
+          `Signed nothing in the last ${period(fleet)}`,
+          silent.length > 0 && el("p.quiet", "Such a team may be out of reach, or may have had nothing to sign."),
+          rows(
+            silent.slice(0, TEAMS_LISTED).map((team) => teamRow(fleet, team)),
+            "No trusted team has gone that long without signing.",
+          ),
+          andMore(silent),
         ),
         card("Bulletins for the whole network", signerRows(fleet, roots)),
       ],
       card(
         `Growing fastest, in the last ${period(fleet)}`,
+        keep.length > 0 && el("p.quiet", `Only within ${keep.join(", ")}. The rest is not kept here.`),
         rows(
           fleet.growing.map((growth) => growthRow(growth, fleet.growing[0].bytes)),
           "No trusted key’s fact here is that recent.",
@@ -102,34 +116,42 @@ function allRegions(fleet) {
   ];
 }
 
-function oneRegion(fleet, { signers, teams, has_more, isKept, isWhole }) {
+function oneRegion(fleet, { signers, teams, cut_off, coordinator_cut_off, has_more, isKept, isWhole }) {
   if (!isKept) return card("Not kept here", el("p", "This device does not know its teams or its bulletins."));
   return columns(
     [
+      coordinator_cut_off && banner("bad", "Its coordinator is revoked or cut off", "A root can enroll another."),
       card("Bulletins", signerRows(fleet, signers)),
-      teams.length > 0 && card("When each team last signed a fact", legend(fleet), squares(fleet, teams)),
+      teams.length + cut_off.length > 0 && card("When each team last signed a fact", legend(fleet), squares(fleet, teams, cut_off)),
     ],
     card(
-      "Its teams, the longest silent first",
+      "Its teams, by how long they have signed nothing",
       has_more && el("p.quiet", "It has too many to list, so its coordinator may be stolen."),
       rows(
-        byLastSigned(teams).map((team) => teamRow(fleet, team)),
+        [...cut_off.map(cutOffRow), ...byLastSigned(teams).map((team) => teamRow(fleet, team))],
         isWhole ? "It has none." : "None of them is kept here.",
       ),
     ),
   );
 }
 
-function regionTile(fleet, { region, signers, teams, has_more, isKept, isWhole }) {
+function regionTile(fleet, { region, signers, teams, cut_off, coordinator_cut_off, has_more, isKept, isWhole }) {
   const link = el("a", { href: `#/fleet/${region}` }, region);
   if (!isKept) return el("li", el("div.title", link), badge("plain", "Not kept here"));
   const silent = teams.filter(({ silent }) => silent).length;
-  const size = el("small", has_more && "Over ", count(teams.length, "team"), !isWhole && " kept here", silent > 0 && `, ${number(silent)} silent`);
+  const size = el(
+    "small",
+    has_more && "Over ",
+    count(teams.length + cut_off.length, "team"),
+    !isWhole && " kept here",
+    cut_off.length > 0 && `, ${number(cut_off.length)} cut off`,
+    silent > 0 && `, ${number(silent)} signed nothing`,
+  );
   return el(
     "li",
     el("div.title", link, size),
-    bulletinBadge(fleet, signers[0]),
-    teams.length > 0 && squares(fleet, teams),
+    coordinator_cut_off ? badge("bad", "Coordinator cut off") : bulletinBadge(fleet, signers[0]),
+    teams.length + cut_off.length > 0 && squares(fleet, teams, cut_off),
   );
 }
 
@@ -137,10 +159,12 @@ const states = (fleet) => ({
   today: "In the last day",
   recent: `In the last ${period(fleet)}`,
   unheard: "New, nothing yet",
-  silent: "Silent",
+  silent: "Signed nothing",
+  cut_off: "Cut off",
 });
 
-function stateOf({ now, since }, { silent, last_signed }) {
+function stateOf({ now, since }, { isCutOff, silent, last_signed }) {
+  if (isCutOff) return "cut_off";
   if (silent) return "silent";
   if (last_signed === null || last_signed < since) return "unheard";
   return now - last_signed < DAY ? "today" : "recent";
@@ -152,7 +176,8 @@ const legend = (fleet) =>
     Object.entries(states(fleet)).map(([state, words]) => el("li", el(`span.square.${state}`), words)),
   );
 
-function squares(fleet, teams) {
+function squares(fleet, trusted, cutOff) {
+  const teams = [...trusted, ...cutOff.map((team) => ({ team, isCutOff: true }))];
   const inState = (state) => teams.filter((team) => stateOf(fleet, team) === state).length;
   const inWords = Object.entries(states(fleet)).map(([state, words]) => `${words}: ${inState(state)}`);
   return el(
@@ -166,8 +191,10 @@ const teamRow = ({ now }, { team, last_signed, enrolled, silent }) =>
   row(
     teamLink(team),
     last_signed === null ? `No fact of it is here. Enrolled ${date(enrolled)}` : `Last signed ${age(now - last_signed)}`,
-    silent && badge("bad", "Silent"),
+    silent && badge("warn", "Signed nothing"),
   );
+
+const cutOffRow = (team) => row(teamLink(team), undefined, badge("bad", "Cut off"));
 
 const signerRows = (fleet, signers) =>
   rows(

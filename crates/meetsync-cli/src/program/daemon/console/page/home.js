@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { troubles } from "./device.js";
 import { addDevice } from "./enroll.js";
-import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink } from "./parts.js";
+import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink, whyStale } from "./parts.js";
 import { reachCards } from "./reach.js";
 import { replacedKeys } from "./replaced.js";
 import { untrusted } from "./rescue.js";
@@ -29,13 +29,12 @@ export async function home(_, status) {
       button("link", "Scan a code", scanAnything),
       isAdmin(own) && button("link", "Add or rescue a device", addDevice),
     ),
-    isTrusted && (isTeam ? knowledge(team) : staleNote(status)),
+    isTrusted && (isTeam ? knowledge(team) : refusals(status)),
     troubles(status),
-    ...(isTrusted ? await replacedKeys() : []),
+    ...(isTrusted ? await replacedKeys(status) : []),
     status.conflicts
-      .map(({ team }) => team)
-      .filter((team, index, all) => all.indexOf(team) === index && holds(own.scope ?? "", team))
-      .map((team) => conflict(team, own)),
+      .filter(({ team }, index, all) => all[index - 1]?.team !== team && holds(own.scope ?? "", team))
+      .map((one) => conflict(one, own)),
     status.allowances.length > 0 &&
       el("p.quiet", el("a", { href: "#/device/" }, "Someone is near their allowance of storage.")),
     columns(
@@ -45,7 +44,7 @@ export async function home(_, status) {
         below.length > 0 &&
           card(
             "Its teams",
-            rows(below.map(teamRow)),
+            rows(below.map((team) => teamRow(team))),
             coverage.more_teams && el("a", { href: "#/search/" }, "Find another team"),
           ),
       ],
@@ -53,10 +52,15 @@ export async function home(_, status) {
   ];
 }
 
-function conflict(team, own) {
+function refusals({ stale, partly_stale }) {
+  if (stale || !partly_stale || partly_stale.reason === "not_kept") return staleNote({ stale });
+  return banner("warn", "This device refuses some questions", whyStale(partly_stale));
+}
+
+function conflict({ team, documents }, own) {
   const note = banner(
     "warn",
-    "Two admins changed a roster at once",
+    documents.length > 1 ? "Two admins changed a roster at once" : "A later roster has undone an admin's change",
     "A change may not count for ",
     teamLink(team),
     ".",

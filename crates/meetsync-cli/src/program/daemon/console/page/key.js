@@ -4,6 +4,7 @@ import { allowanceRow } from "./allowance.js";
 import { get } from "./api.js";
 import {
   STANDINGS,
+  banner,
   button,
   card,
   columns,
@@ -27,9 +28,11 @@ export async function keyView(key, status) {
   const own = chains[0]?.links.at(-1);
   const warning = status.allowances.find((warning) => warning.key === key);
   const { revocations } = await get("reach", { key });
+  const access = standing === "trusted" && (await accessTo(own?.scope, key));
   const about = el(
     "section.card",
     el("div.title", el("h1", who(key)), standingBadge(standing)),
+    access,
     key === status.key && el("strong", "This is the device that you are using."),
     wholeKey(key),
     el("p", withNames(summary, chains)),
@@ -42,6 +45,16 @@ export async function keyView(key, status) {
     [about, revocations.map(reachCard), warning && card("Allowance", rows([await allowanceRow(warning)]))],
     chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
   );
+}
+
+// A key that is taken off a roster stays trusted.
+async function accessTo(scope, key) {
+  const { team, stale } = scope ? await get("explain", { key, team: scope }) : {};
+  if (!team?.roster) return el("p.quiet", "Being trusted lets it act for no team. Only a team's roster does that.");
+  const doubt = stale && " This may be out of date.";
+  return team.allowed
+    ? el("p", "It may act for ", teamLink(scope), ".", doubt)
+    : banner("warn", `It may not act for ${scope}`, "The roster in force does not let it in.", doubt);
 }
 
 function clearance(cleared) {

@@ -1,12 +1,13 @@
 // Shows the view that the address names (`#/key/…`), and keeps it current.
 
-import { follow, get, takeToken } from "./api.js";
+import { follow, get, pairingDigits, takeToken } from "./api.js";
 import { allConflicts, deviceView } from "./device.js";
 import { fleetView } from "./fleet.js";
 import { home } from "./home.js";
 import { keyView } from "./key.js";
 import { nameKeys } from "./names.js";
 import { badge, button, headline, present, sentence } from "./parts.js";
+import { pairingView } from "./phone.js";
 import { scanAnything } from "./scan.js";
 import { search } from "./search.js";
 import { allTeams, teamView } from "./team.js";
@@ -43,10 +44,16 @@ async function render() {
   let state = badge("bad", "No answer");
   isLoading = true;
   try {
-    const status = await get("status");
-    state = stateBadge(status);
-    const [view, argument] = route();
-    content = await nameKeys(present([await view(argument, status)]));
+    const digits = await pairingDigits();
+    if (digits) {
+      [state, content] = [badge("plain", "Not paired"), pairingView(digits)];
+      refreshSoon();
+    } else {
+      const status = await get("status");
+      state = stateBadge(status);
+      const [view, argument] = route();
+      content = await nameKeys(present([await view(argument, status)]));
+    }
   } catch (error) {
     content = [
       headline("bad", "This cannot be shown", sentence(error.message)),

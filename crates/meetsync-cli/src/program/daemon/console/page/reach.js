@@ -33,7 +33,7 @@ export function reachCards(revocations) {
   ];
 }
 
-export function reachCard({ key, reached, yet_to_meet, cut_off }) {
+export function reachCard({ key, reached, unmet_signer, yet_to_meet, cut_off }) {
   const hasIt = ({ key, age_seconds }) => row(keyLink(key), `Met ${age(age_seconds)}`, badge("good", "Knows"));
   return el(
     "section.card.reach",
@@ -56,9 +56,12 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
       "h3",
       reached.length
         ? `It has reached ${count(reached.length, "device")}`
-        : "Nobody else is known to have the news yet",
+        : unmet_signer
+          ? "No meeting has shown who else has it"
+          : "Nobody else is known to have the news yet",
     ),
     firstOf(reached, hasIt),
+    unmet_signer && el("p", "Its signer ", keyLink(unmet_signer), " has it too, unless that was on paper, for later."),
     el("small", "This counts only this device's own meetings. Others pass the news on too."),
     button("link", "Show it as a QR code", () => showBundle(key)),
   );

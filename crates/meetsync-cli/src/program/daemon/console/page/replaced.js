@@ -13,9 +13,15 @@ const toRow = ({ key, by, was_admin }) =>
     button("link", "Revoke…", () => askToRevoke(key)),
   );
 
-export async function replacedKeys() {
+export async function replacedKeys({ keep, caught_up }) {
   const replaced = await get("replaced-keys").catch(() => ({ keys: [], heard_late: [], is_complete: false }));
-  return [newKeys(replaced.heard_late), earlierKeys(replaced)];
+  // A device that holds only some facts can never rule such keys out, and says elsewhere what it lacks.
+  const isUnread = !replaced.is_complete && !replaced.keys.length && caught_up && !keep.length;
+  return [
+    newKeys(replaced.heard_late),
+    earlierKeys(replaced),
+    isUnread && el("p.quiet", "This device could not check whether any earlier key of a device below it is still trusted."),
+  ];
 }
 
 function newKeys(moves) {
@@ -28,7 +34,7 @@ function newKeys(moves) {
 }
 
 function earlierKeys({ keys, is_complete }) {
-  if (!keys.length && is_complete) return undefined;
+  if (!keys.length) return undefined;
   return card(
     "Earlier keys that are still trusted",
     el("p.quiet", "Their devices have erased them, but a backup may hold one."),

@@ -144,7 +144,7 @@ export async function whatFalls(key) {
   return present([
     subject(key),
     warnings(preview, status, self),
-    mayHaveMoved && adminMayHaveMoved(),
+    mayHaveMoved && (await laterKeysOfAdmin(key)),
     namesakes,
     consequences(preview),
   ]);
@@ -172,12 +172,19 @@ const cutOffAlready = () =>
     "If its device was rescued since, it has a new key, which stays trusted. To stop the device, revoke that one.",
   );
 
-const adminMayHaveMoved = () =>
-  banner(
-    "warn",
-    "An admin who has moved has a new key",
-    "If this one has moved or joined again, that key stays trusted. To stop the device, have it revoked too.",
-  );
+async function laterKeysOfAdmin(key) {
+  const { keys } = await get("later-keys", { key }).catch(() => ({ keys: [] }));
+  if (!keys.length)
+    return el("p.quiet", "No move of this admin is known here. If her device has joined again, its new key stays trusted.");
+  return [
+    banner(
+      "warn",
+      "This admin's device has asked for a new key",
+      "Revoking this one does not end that. To stop the device, have it revoked too, but ask its sponsor first: a thief can name anyone's key.",
+    ),
+    keyList(keys),
+  ];
+}
 
 function warnings({ key, standing, facts, exact, stale, demoted }, status, self) {
   return [

@@ -3,7 +3,7 @@
 import { get, post } from "./api.js";
 import { actions, cancel, checkbox, confirmation, failure, step } from "./flow.js";
 import { nameKeys, summaries } from "./names.js";
-import { banner, button, byLabel, count, el, keyList, row, rows, standingBadge, who } from "./parts.js";
+import { banner, button, byLabel, count, el, holds, keyList, row, rows, standingBadge, who } from "./parts.js";
 import { devicesOf, moreNote } from "./search.js";
 
 export const MAY_HAVE_A_ROSTER =
@@ -146,11 +146,22 @@ const askToSign = (view, members, confirmed) =>
       if (isSigned) showSigned();
       return isSigned;
     }
+    const [{ keep }, newcomers] = await Promise.all([get("status"), summaries(added)]);
+    const isKept = ({ scope }) => !keep.length || scope === null || keep.some((kept) => holds(kept, scope));
+    const notKept = newcomers.filter((one) => !isKept(one)).map(({ key }) => key);
     const isBlind = view.stale && !view.roster && !isInConflict(view);
     return [
       back,
       isBlind && banner("bad", "The team may have a roster already", MAY_HAVE_A_ROSTER),
       !members.length && banner("bad", "The roster will be empty", "Nobody may then act for this team."),
+      notKept.length > 0 &&
+        banner(
+          "warn",
+          "This device will stop answering about those who are off this roster",
+          `It keeps only ${keep.join(", ")}, and so cannot tell whether a key is a subkey of `,
+          notKept.map((key, index) => [index > 0 && ", ", who(key)]),
+          ". That goes for every device that keeps as little. Members are still let in.",
+        ),
       added.length > 0 && [el("h3", "Let in"), keyList(added)],
       removed.length > 0 && [el("h3", "Taken off"), keyList(removed)],
       kept.length > 0 && [el("h3", "Stays on"), keyList(kept)],

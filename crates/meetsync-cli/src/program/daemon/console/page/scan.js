@@ -28,7 +28,9 @@ export const scanAnything = () =>
 export const scan = (title, advice) =>
   step(title, () => {
     const outcome = el("div.outcome");
-    const fail = (error) => outcome.replaceChildren(failure("No code was read", error));
+    // The device says `bad_request` of a code that it has read.
+    const fail = (error) =>
+      outcome.replaceChildren(failure(error.code === "bad_request" ? "This code cannot be used here" : "No code was read", error));
     // The dialog may have moved on meanwhile.
     const goOn = (found) => outcome.isConnected && nextSteps()[found.kind](found);
     const video = el("video", { hidden: true, muted: true, playsInline: true, ariaLabel: "What the camera sees" });

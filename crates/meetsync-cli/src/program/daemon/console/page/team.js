@@ -29,13 +29,15 @@ import { devicesOf, isAdmin, maySign, ownPlace } from "./search.js";
 export async function teamView(team, status) {
   const [view, own] = await Promise.all([get("team", { team }), ownPlace(status)]);
   const { conflicts: open } = await get("conflicts", { team, unsettled: true, limit: 1 });
-  const [signer, disputes] = await Promise.all([
+  const [lastSigned, signer, disputes] = await Promise.all([
+    lastSignedOfTeams(),
     view.roster && get("explain", { key: view.roster.signer }),
     Promise.all(view.conflicts.map((conflict) => dispute(conflict, view.roster, open[0]))),
   ]);
   return [
     el("h1", `Team ${team}`),
     knowledge(view),
+    lastSigned.has(team) && el("p.quiet", lastSigned.get(team)),
     columns(await memberCards(view, own), [
       // An edit can be undone although no two lists share a version.
       open[0]?.documents.length < 2 && el("section.card", overridden(open[0])),
@@ -45,10 +47,24 @@ export async function teamView(team, status) {
   ];
 }
 
+// A meeting shows only that this device has what its peer had. Neither may have heard of the team for weeks.
+async function lastSignedOfTeams() {
+  const { now, regions } = await get("fleet").catch(() => ({ regions: [] }));
+  const inWords = ({ last_signed }) =>
+    last_signed === null ? "No fact that the team has signed is here." : `The team last signed a fact ${age(now - last_signed)}, as far as is known here.`;
+  return new Map(regions.flatMap(({ teams }) => teams).map((one) => [one.team, inWords(one)]));
+}
+
 export function knowledge({ stale, agreed, member_stale }) {
   if (!agreed) return staleNote({ stale });
+  if (member_stale?.reason === "not_kept")
+    return banner(
+      "warn",
+      "This device refuses some questions about this team",
+      "The roster lists a key that is cut off, unknown or of a scope that is not kept here. About such a key, or about anyone who is off the roster, it may be necessary to ask a whole device.",
+    );
   if (member_stale) return banner("warn", "This device cannot answer for every member yet", whyStale(member_stale));
-  return el("p.quiet", `This device can answer for this team. Last synced ${age(agreed.age_seconds)}.`);
+  return el("p.quiet", `This device can answer for this team. This device last synced ${age(agreed.age_seconds)}.`);
 }
 
 export async function memberCards({ team, roster, members, stale }, own) {
@@ -80,15 +96,15 @@ export async function memberCards({ team, roster, members, stale }, own) {
   ];
 }
 
-export function teamRow({ team, agreed, member_stale }) {
-  if (member_stale) return row(teamLink(team), undefined, badge("warn", "Not for every member"));
+export function teamRow({ team, agreed, member_stale }, lastSigned) {
+  if (member_stale) return row(teamLink(team), undefined, badge("warn", member_stale.reason === "not_kept" ? "Not for every key" : "Not for every member"));
   return agreed
-    ? row(teamLink(team), `Last synced ${age(agreed.age_seconds)}`, badge("good", "Can answer"))
+    ? row(teamLink(team), [`This device last synced ${age(agreed.age_seconds)}. `, lastSigned], badge("good", "Can answer"))
     : row(teamLink(team), undefined, badge("warn", "Cannot answer"));
 }
 
 export async function allTeams(_, { stale, partly_stale }) {
-  const { all_teams, teams, more_teams } = await get("coverage");
+  const [{ all_teams, teams, more_teams }, lastSigned] = await Promise.all([get("coverage"), lastSignedOfTeams()]);
   const why = stale ?? partly_stale;
   return [
     all_teams
@@ -106,7 +122,7 @@ export async function allTeams(_, { stale, partly_stale }) {
         ),
     card(
       "Teams",
-      rows(teams.map(teamRow), "No team has a roster yet."),
+      rows(teams.map((one) => teamRow(one, lastSigned.get(one.team))), "No team has a roster yet."),
       more_teams && el("a", { href: "#/search/" }, "Find another team"),
     ),
   ];
