@@ -1,6 +1,6 @@
 # Bug 3420: a lost removal is not awaited below a lost conflict
 
-Status: open (wrong yes). If a full disk declines over 16 rosters, a removal below a declined conflict may not be awaited.
+Status: fixed
 
 **Found by** an independent check of the fix of [bug 371](bug-371-an-answer-before-the-remnants.md), of which it is a rest. **Fixed.**
 
@@ -22,3 +22,8 @@ The repair names every lost roster, and its special case is deleted. In the list
 A full disk adds lower versions only until 16 rosters are listed, since a first version of the fix let a thief's eat into the reserve. With more declined than that, the gap stays there.
 
 Its marked test is `a_removal_is_awaited_below_eight_declined_conflicts`. With seven the device refuses.
+
+## With the gap
+
+A meeting in which the disk declines anything opens [the gap](../decisions/the-gap.md), whatever the list holds. Where no peer is involved, it opens as soon as the list drops a valid roster or admin. After an import, repeating that import closes it.
+The marked test has lost its mark, and `also_in_an_import_until_that_is_repeated` is new.

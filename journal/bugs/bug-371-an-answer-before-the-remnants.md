@@ -1,6 +1,6 @@
 # Bug 371: an answer came from an older roster before the remnants were back
 
-Status: open (wrong yes). After damage, an older roster can allow a removed member if the device was killed just as the lost one came, stopped with less than 1 MiB above its reserve, or a period after nobody could bring it.
+Status: limit A. Damage destroys a roster that removes a member, and for a whole period afterwards no peer brings a copy. The device refuses meanwhile, and then answers from the older roster, as its witnesses do. A destroyed removal looks like a destroyed harmless roster, and a wait without end would stop that team for good.
 
 **Found by:** an independent check of the fix of bug 207, by reading. A check of the fix of bug 320 staged it.
 
@@ -106,3 +106,8 @@ A third case is not forced either: [a removal below a lost conflict](bug-3420-a-
 To close that gap, each such commit would have to wait for its flush, which was not built.
 
 The flush also waits while less than 1 MiB is free above the reserve (`MOST_TABLE_BYTES`), although rosters are still accepted then. So there a clean stop leaves the same gap as a kill: `also_if_the_disk_is_nearly_down_to_its_reserve` is marked. Without that margin, a thief's rosters could put a table into the reserve.
+
+## With the gap
+
+Damage that takes records which no index names now opens [the gap](../decisions/the-gap.md). `and_one_that_came_just_before_a_kill` and `also_if_the_disk_is_nearly_down_to_its_reserve` have lost their marks.
+Only the second of the two arguments above is left, which an independent check had upheld. Its marked test is `a_removal_that_nobody_brings_within_a_period_allows_nobody`.

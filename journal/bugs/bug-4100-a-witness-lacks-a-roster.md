@@ -1,6 +1,6 @@
 # Bug 4100: a witness vouched for a roster that it knew to be outdated
 
-Status: open (wrong yes). A witness's warning that it lacks a roster is not passed on, so two devices that have caught up from it can allow the removed member on each other's word.
+Status: fixed
 
 **Found by** an independent check of the core. **Fixed.**
 
@@ -23,3 +23,8 @@ The simulator's two judges now take that refusal as true, and [bug 78's](bug-78-
 **Left.** It names 64 rosters, shared down the tree. A second list by one signer at one version is told from the first [only if the disk has lost or declined it](bug-4402-a-witness-lacks-a-second-list.md). Release 0.2.0 skips the message. The peer does not pass it on, or a thief could spoil every witness's word: that is limit B.
 
 **An independent check** on real daemons saw a gate refuse on such a depot's word until the removal came. A gate on 0.2.0 said yes, and its meetings completed.
+
+## The warning is passed on
+
+A device that catches up from a witness with [the gap](../decisions/the-gap.md), or from one whose disk has lost a roster that would decide, now tells its own peers that it is no witness for teams. That lasts until it has had a complete meeting with a witness that lacks nothing, or for one period. Such a witness attests no snapshot or bundle either.
+The marked test has lost its mark. Two devices that had caught up before, and have both not heard, still answer on each other's word, which is limit B for any news.

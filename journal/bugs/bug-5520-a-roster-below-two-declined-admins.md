@@ -1,6 +1,6 @@
 # Bug 5520: a roster below two declined admins is not awaited
 
-Status: open (wrong yes). If a full disk declines a roster together with two or more admins above it, only the highest is awaited. Once her enrollment comes alone, the older roster answers again.
+Status: fixed
 
 **Found by** an independent check of the fix of [bug 4051](bug-4051-a-declined-import-is-not-awaited.md), on real daemons. **Open.** That fix did not breed it.
 
@@ -11,3 +11,7 @@ A full disk declines an import with a coordinator, her admin, and that admin's r
 **Test.** `also_if_the_enrollment_of_its_signers_sponsor_is_declined_too`, marked.
 
 **Tried.** The patch beside this file follows enrollments too, where a disk has declined them. With it the test passes, and so does the case on real daemons. It is not applied: it came too late for an independent check, and for most of the simulator's seeds.
+
+## Fix
+
+That patch is now applied, and its file is gone. The marked test has lost its mark. A chain that finds no place in the list opens [the gap](../decisions/the-gap.md), and so does any decline in a meeting.

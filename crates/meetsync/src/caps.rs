@@ -155,8 +155,9 @@ pub struct Caps {
     /// Of how many admins rosters are sampled, and half the number of rosters. Further ones are not sent.
     pub sampled_admins: usize,
     /// How many declined facts of one kind are awaited. The busiest subtree loses one, or for revocations is awaited whole.
+    /// Also how many causes the gap tells apart.
     pub awaited_facts: usize,
-    /// How many rosters that the disk has lost or declined are awaited. Beyond that one stands for all its signer's teams.
+    /// How many rosters that the disk has lost or declined are awaited. Beyond that, the gap opens.
     pub unstored_rosters: usize,
 
     // Orphans. One that has no room stays behind, which is limit D of the promises.

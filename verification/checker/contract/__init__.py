@@ -3,7 +3,7 @@
 It excuses only the contract's limits, and counts each use of one. From `judge/` it takes the reading of the record,
 the trust rules, and those checks that need nothing else.
 """
-from ..judge import ending, facts, feeds, freshness, meetings, verdicts
+from ..judge import ending, facts, feeds, freshness, gap, meetings, verdicts
 from ..judge.findings import Findings
 from ..judge.history import Call, History, Run
 from ..judge.items import Owed
@@ -19,6 +19,7 @@ LEAST_MEETINGS = 20
 def check(history: History, findings: Findings) -> None:
     facts.check(history, FiledUnder(findings, KEPT, {facts.CONSENT: ASKED}))
     verdicts.check(history, FiledUnder(findings, VERDICTS))
+    gap.check(history, FiledUnder(findings, VERDICTS))
     check_meetings(history, FiledUnder(findings, SAME))
     ending.check_convergence(history, FiledUnder(findings, CONVERGES))
     for timeline in history.timelines.values():

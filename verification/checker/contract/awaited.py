@@ -1,6 +1,7 @@
 """A fact that a full disk declined, or a roster that damage took, may be awaited across restarts, but only while it is missing, and for one period with room."""
 from typing import Any
 
+from ..judge.gap import time_between_meetings
 from ..judge.history import TIGHT_DISK_BYTES, Call, History, Run
 from ..judge.lost_rosters import lacks_roster
 from ..judge.rules import Trust
@@ -24,12 +25,6 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
             if tight:
                 return lacks_fact(history, held, call.staleness["signer"], max(tight))
     return False
-
-
-def time_between_meetings(run: Run, since: float, until: float) -> float:
-    """The refusal's cure is room and a meeting, so the period is measured from one finished meeting with a witness to another."""
-    meetings = [each for each in run.answers("meetings") if each.body["outcome"] == "complete" and each.body.get("witnessed") and since < each.start and each.end < until]
-    return max(0, max(each.start for each in meetings) - meetings[0].end) if meetings else 0
 
 
 def lacks_fact(history: History, held: Trust, signer: str, signed_by: float) -> bool:

@@ -3,6 +3,7 @@ import math
 
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh, may_be_enrolled_since
+from ..judge.gap import may_have_missed, witness_may_warn
 from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
 from ..judge.lost_rosters import witness_lacks_roster
@@ -58,7 +59,7 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             keeps_less = history.items.unkept(run, peer) if despite_new_members else any(history.keeps.get(each.device) for each in (run, peer))
             is_finished &= not (subtree and keeps_less and is_kept_since(history, meeting, peer, subtree, held))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
-                if call.body or not witness_lacks_roster(history, call, meeting, peer):
+                if call.body or not (witness_lacks_roster(history, call, meeting, peer) or witness_may_warn(history, call, meeting, peer)):
                     return True
     return False
 
@@ -121,6 +122,8 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             is_true = lacked_room and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
             is_true = any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in met)
+        case "facts_missed":
+            is_true = may_have_missed(history, call)
         case "not_kept":
             is_true = may_need_more(history, call, before, after)
         case "no_room" | "fact_awaited" | "not_agreed":

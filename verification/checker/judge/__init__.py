@@ -1,10 +1,10 @@
 """Holds a history against the promises of docs/behaviour.md. It knows the documents, and nothing of the code."""
-from . import agreement, datagrams, durability, ending, facts, feeds, freshness, meetings, quiet, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
+from . import agreement, datagrams, durability, ending, facts, feeds, freshness, gap, meetings, quiet, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
 from .findings import Findings
 from .history import History, read_folder
 from .items import Items
 
-GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings, replays, freshness, agreement, reasons, requests, datagrams, feeds, ending
+GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings, replays, freshness, agreement, gap, reasons, requests, datagrams, feeds, ending
 
 
 def judge(files, skew, groups=GROUPS):

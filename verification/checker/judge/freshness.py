@@ -2,6 +2,7 @@
 import math
 from bisect import bisect_left
 
+from .gap import witness_may_warn
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 from .lost_rosters import witness_lacks_roster
 from .readiness import doubted, lineage, provided_by, sources
@@ -10,7 +11,7 @@ from .rules import within
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
 CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
 # No meeting need end these refusals. `reasons.py` judges whether each is true.
-JUDGED_BY_REASON = "revocation_declined", "no_room", "fact_awaited"
+JUDGED_BY_REASON = "revocation_declined", "no_room", "fact_awaited", "facts_missed"
 
 
 def privileged(call):
@@ -113,7 +114,8 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 has_lost_witness = not after.trusted(history.keys[witness.device])
                 may_be_unconfirmed = reason == "unconfirmed" and (call.start < confirmed_at and may_concern_first_branch(history, call) or may_lack_second_word(history, call))
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and (
-                    may_rest_on_unsettled(history, meeting, call, before, after) or witness_lacks_roster(history, call, meeting, witness))
+                    may_rest_on_unsettled(history, meeting, call, before, after) or witness_lacks_roster(history, call, meeting, witness)
+                    or witness_may_warn(history, call, meeting, witness))
                 may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
                 is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
                 # `reasons.py` judges whether the device can be shut out.

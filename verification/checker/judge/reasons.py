@@ -4,6 +4,7 @@ from bisect import bisect_left
 from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
+from .gap import may_have_missed
 from .history import DAMAGE, Call, History, Run
 from .lost_rosters import lacks_roster
 from .rules import within
@@ -83,6 +84,8 @@ def may_be_true(history, call, said, before, after):
             return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)
+        case "facts_missed":
+            return may_have_missed(history, call)
         case reason:
             return reason == "not_agreed"
 

@@ -49,6 +49,9 @@ class IsMet(Damaged):
         return self.lose, self.meet
 
     def meet(self):
+        """Any damage explains the refusal for one period, since it may have opened a gap."""
+        self.time += 11
+        self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="r")
         self.link("b")
         self.start("d", *FIRST, "r1", *self.said("its peer holds", []))
         self.call("d", "meetings", {**COMPLETE, "witnessed": True}, address=self.said("the witness", "b"))

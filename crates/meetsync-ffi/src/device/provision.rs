@@ -67,7 +67,8 @@ impl Device {
     }
 
     /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
-    /// dropped. **If that word is false**, it trusts the keys whose revocations it still lacks.
+    /// dropped, and every roster that it has missed. **If that word is false**, it trusts the keys whose revocations it
+    /// still lacks, and allows the members whose removals it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<()> {
         Ok(self.inner()?.declare_handed_in_again()?)
     }

@@ -5,6 +5,7 @@ mod answers;
 mod bulletins;
 mod catching_up;
 mod crowding;
+mod gap;
 mod lapses;
 mod news;
 mod observer;

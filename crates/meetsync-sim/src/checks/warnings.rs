@@ -16,6 +16,12 @@ pub struct Warnings {
 }
 
 impl Observer {
+    /// Whether that refusal may be for a roster that a witness has said it lacks. The witness gives that up after a period.
+    pub fn is_warned_of_roster(&self, question: &Question, why: &Staleness) -> bool {
+        matches!(why, Staleness::NotAgreed { .. } | Staleness::WitnessUntrusted { .. })
+            && self.contacts.iter().any(|it| it.warnings.borrow().lack_roster(&self.model, question))
+    }
+
     /// Whether a peer's word since the start has ended an answer. One that lacks a roster ends only its own earlier word.
     pub(super) fn is_warned(&self, question: &Question, why: &Staleness) -> bool {
         let Staleness::NotAgreed { subtree } = why else { return false };
@@ -39,6 +45,11 @@ impl Warnings {
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
+    }
+
+    /// Whether a peer has said that it lacks anything.
+    pub fn lack_any(&self) -> bool {
+        !self.lacked.is_empty()
     }
 
     /// Whether a peer above `key` has called it revoked, on a live chain of the key that is asked about.

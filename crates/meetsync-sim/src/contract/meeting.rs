@@ -111,6 +111,11 @@ impl Encounter {
         self.0[1 - side].has_peer_had_trouble.set(record.may_doubt_a_key());
         met.last_call.set(record.time.now());
         met.blames_disk.set(report.fault == Some(Fault::Disk));
+        let has_declined = report.reason.as_ref().is_some_and(|why| why.starts_with("facts were declined"));
+        let is_own_disk = met.blames_disk.get() && !met.has_peer_had_trouble.get();
+        if has_declined && is_own_disk && met.is_honest && !record.terms.is_strained && record.harms == 0 {
+            record.declined_in(met);
+        }
         met.is_refused.set(report.outcome == Outcome::Refused);
         met.is_whole.set(
             met.is_honest

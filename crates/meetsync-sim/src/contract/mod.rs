@@ -6,6 +6,7 @@
 
 mod answers;
 mod fullness;
+mod held_back;
 mod keeping;
 mod meeting;
 mod record;

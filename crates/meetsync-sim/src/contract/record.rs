@@ -136,6 +136,9 @@ pub struct Record {
     pub(super) meetings_before_boot: usize,
     /// All its meetings, and those of a device whose snapshot it has taken.
     pub(super) offers: Vec<Rc<Met>>,
+    /// The meetings in which its disk has declined facts, since its store was last harmed.
+    pub(super) held_back_in: Vec<Rc<Met>>,
+    pub(super) started_at: Duration,
     /// What its peers have added to each subtree.
     pub(super) bytes_taken: BTreeMap<Vec<Key>, u64>,
     pub(super) given: HashMap<Question, Given>,
@@ -184,6 +187,8 @@ impl Record {
             meetings: Vec::new(),
             meetings_before_boot: 0,
             offers: Vec::new(),
+            held_back_in: Vec::new(),
+            started_at: Duration::ZERO,
             bytes_taken: BTreeMap::new(),
             given: HashMap::new(),
             last_refusal: None,
@@ -228,6 +233,7 @@ impl Record {
 
     pub fn started(&mut self, terms: Terms) {
         (self.terms, self.has_started_since_harm) = (terms, true);
+        self.started_at = self.time.now();
         self.has_been_cramped |= self.is_cramped();
         self.upsets += 1;
     }
@@ -255,6 +261,7 @@ impl Record {
 
     pub fn harmed(&mut self, harm: Harm) {
         self.unlisted_harm.push(harm);
+        self.held_back_in.clear();
         (self.harms, self.unfound_harms) = (self.harms + 1, self.unfound_harms + 1);
         self.note_harm(0, harm);
     }

@@ -160,6 +160,12 @@ impl Record {
                     self.lost_rosters.iter().any(|it| it.author() == *signer && !self.held.holds(it));
                 ("refused: fact awaited", self.may_suspect_disk() || self.has_been_cramped || has_lost, None)
             }
+            Staleness::FactsMissed { peer: None } => {
+                ("refused: facts missed", self.may_have_missed(None), None)
+            }
+            Staleness::FactsMissed { peer } => {
+                ("refused: facts held back", self.may_have_missed(*peer), None)
+            }
             // Partial devices have a fleet of their own.
             Staleness::NotKept => ("refused: not kept", false, None),
             // Every simulated device has it.
@@ -223,6 +229,11 @@ impl Record {
             .flat_map(|it| self.held.member_chains(it.key).flatten().chain(it.repeats.clone()).unique());
         (self.has_booted || self.may_have_lost_past)
             && behind.counts().into_iter().any(|(key, count)| key != self.key() && count >= remembered)
+    }
+
+    /// The last question that it has refused, and why.
+    pub fn last_refusal(&self) -> Option<&str> {
+        self.last_refusal.as_ref().map(|(_, refusal)| refusal.as_str())
     }
 
     /// Whether it has been a witness from the beginning.

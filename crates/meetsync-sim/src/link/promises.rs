@@ -67,7 +67,7 @@ impl Link {
         let (result, report) = end.budget.charge(|| call(&mut end.session));
         // After a failed read it cannot tell that it holds them already. After a failed write the meeting may not count,
         // and so end no refusal.
-        let is_still_refusing = node.disk.errors() > errors && node.observer.may_refuse_for_faulty_disk();
+        let is_still_refusing = node.disk.errors() > errors && node.observer.may_refuse_for_faulty_disk(None);
         if is_still_refusing || (end.traffic.has_had_facts && node.disk.failed_reads() > failed_reads) {
             node.observer.offered_to_faulty_disk_at = Some(self.env.time.now());
         }

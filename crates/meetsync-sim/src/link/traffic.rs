@@ -214,7 +214,7 @@ impl Link {
 
     /// Holds what an end says of the facts that it was sent against what it did with them.
     pub(super) fn check_receipt(&mut self, nodes: &mut [Node], index: usize, message: &Message) -> Checked {
-        let is_truthful = self.is_truthful();
+        let (is_truthful, peer) = (self.is_truthful(), self.contact(index).peer);
         let end = &mut self.ends[index];
         let node = &mut nodes[end.node];
         let full: Vec<&Subtree> = match message {
@@ -231,6 +231,10 @@ impl Link {
         if is_declined && full.0.iter().any(|subtree| subtree.is_empty()) && !end.was_short_of_room {
             node.event("facts declined by a disk that shows room", "");
             node.observer.declined_with_room_in = node.observer.declined_with_room_in.max(Some(self.began));
+        }
+        if full.0.iter().any(|subtree| subtree.is_empty()) {
+            node.event("a peer is told to hold back", "");
+            node.observer.told_of_full_disk(peer, self.began);
         }
         let unacknowledged = &mut end.traffic.unacknowledged;
         let sent_messages =

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::platform::Disk;
-use meetsync::{Device, HomeFile, HomeRecord};
+use meetsync::{Device, Error, HomeFile, HomeRecord, Staleness};
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::Image;
 
@@ -261,8 +261,15 @@ impl Node {
     pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked<bool> {
         let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
         if !self.observer.may_have_alarm {
+            // A damaged store cannot judge a stranger's flood, so its home may have kept only the names.
+            let has_only_name = |key: &Key| {
+                let answer = self.device.as_ref().map(|device| device.is_trusted(key));
+                self.observer.was_corrupted
+                    && matches!(answer, Some(Err(Error::Stale(Staleness::RevocationDeclined { key: named }))) if named == *key)
+            };
             keys.retain(|key| {
-                (self.has_small_home() || self.beyond_share.contains(key)) && !held_by_members.contains(key)
+                !held_by_members.contains(key)
+                    && (self.has_small_home() || self.beyond_share.contains(key) || has_only_name(key))
             });
         }
         let is_needed = !keys.is_empty() || self.observer.may_have_alarm;
@@ -272,6 +279,8 @@ impl Node {
         }
         if self.observer.may_have_alarm {
             self.event("declared handed in again", "");
+            self.observer.gap.may_be_forgotten();
+            self.record.declared_handed_in();
             if let Some(Ok(_)) = self.call(Device::declare_handed_in_again)? {
                 (self.observer.may_have_alarm, self.harmed_homes) = Default::default();
             }

@@ -68,6 +68,9 @@ impl Node {
         if self.halted().is_some() && (self.second_disk.is_some() || self.has_small_home()) {
             self.record.interrupted();
         }
+        let is_harmed = self.is_corrupted || self.has_had_bad_sector || self.observer.was_corrupted;
+        let faults = counts.filter(|_| self.halted().is_none());
+        self.observer.gap.note_faults(faults.map(|count| count + u64::from(is_harmed)), self.env.time.now());
         let failures = self.disks().map(FaultyDisk::failures).sum();
         let has_failed_write = self.disks().any(|disk| disk.errors() > 0);
         self.record.disks_are(DiskState {

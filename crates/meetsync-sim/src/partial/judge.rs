@@ -218,6 +218,11 @@ impl Fleet {
                     Error::Stale(Staleness::NotKept) => !phone.is_bound_to_answer(held, &question),
                     // Limit A: the peer whose fact it has declined may be gone.
                     Error::Stale(Staleness::FactAwaited { .. }) => phone.has_had_disk_trouble,
+                    // A peer that has held facts back may be gone too, but that wait is for one period at most.
+                    Error::Stale(Staleness::FactsMissed { .. }) if may_wait && phone.has_had_disk_trouble => {
+                        waits = true;
+                        true
+                    }
                     // Its only witness has said that it awaits one, and gives that up after a period.
                     Error::Stale(Staleness::NotAgreed { .. } | Staleness::WitnessUntrusted { .. })
                         if may_wait
@@ -239,7 +244,8 @@ impl Fleet {
 }
 
 impl Phone {
-    /// Whether it refuses about `team` after trouble with its disk, and lacks a roster or an admin of it that was `handed_in`.
+    /// Whether it refuses about `team` after trouble with its disk, and has missed facts, or lacks a roster or an admin
+    /// of it that was `handed_in`.
     fn awaits_for(&self, team: &Scope, handed_in: &[Fact]) -> bool {
         let Some((device, held)) = self.device.as_ref().zip(self.held()) else { return false };
         let lowest = held.roster(team).map_or(0, |(version, _)| version);
@@ -248,9 +254,14 @@ impl Phone {
             Body::Enrollment(terms) => terms.role == Role::Admin && terms.scope.holds(team),
             _ => false,
         };
+        let has_gap = || {
+            device
+                .trust()
+                .is_ok_and(|it| device.ledger().knows_of_missing_rosters(it.view()).unwrap_or(false))
+        };
         self.has_had_disk_trouble
             && device.roster(team).is_err()
-            && handed_in.iter().filter(decides).any(|fact| !held.holds(fact))
+            && (has_gap() || handed_in.iter().filter(decides).any(|fact| !held.holds(fact)))
     }
 
     fn keeps_fact(&self, model: &Model, fact: &Fact) -> bool {

@@ -21,13 +21,23 @@ fn the_status_tells_of_a_team_below_an_admin_that_the_witness_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "root-0 does not answer")] // Known issue: bug 5263.
 fn a_root_answers_again_although_the_other_has_awaited_an_admin() {
     assert_eq!(run_with(7_201_197, Damage::WithBulletins, false).verdict, Ok(()));
 }
 
+/// Bug 5403.
 #[test]
-#[should_panic(expected = "lacks no declined fact")] // Known issue: bug 5403.
+fn a_disk_that_has_failed_explains_a_refusal_if_the_last_witness_lacks_a_roster() {
+    assert_eq!(run_with(7_451_983, Damage::Widened, false).verdict, Ok(()));
+}
+
+/// Bug 5403.
+#[test]
+fn a_revocation_of_which_a_damaged_store_kept_only_the_name_is_handed_in_again() {
+    assert_eq!(run_with(7_450_847, Damage::AtHome, false).verdict, Ok(()));
+}
+
+#[test]
 fn a_device_awaits_only_what_it_has_declined() {
     assert_eq!(run_with(7_350_103, Damage::Widened, false).verdict, Ok(()));
 }

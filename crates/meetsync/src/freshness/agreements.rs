@@ -233,6 +233,7 @@ mod tests {
             full_at_witness: Vec::new(),
             lacked_by_witness: Vec::new(),
             has_orphans: false,
+            has_all_of_witness: false,
         }
     }
 

@@ -109,6 +109,7 @@ impl AnswerContext<'_> {
             .or(self.doubted.first().map(unconfirmed))
             .or(self.support_for_all_kept()?.err())
             .or(self.awaited(|fact| Ok(!fact.is_outdated(&self.trust)?))?)
+            .or(self.facts_missed())
             .or(self.any_enrolled_since()?)
             .or(self.suspects.first().map(unconfirmed))
             .or(self.any_warning_by_peer()?)

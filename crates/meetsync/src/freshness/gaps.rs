@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::support::HasSay;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::Scope;
-use crate::ingest::{Awaited, LackedRoster, may_replace};
+use crate::ingest::{Awaited, Cause, LackedRoster, is_gap, may_replace};
 use crate::meeting::Agreement;
 use crate::store::{self, Subtree, View};
 
@@ -41,7 +41,7 @@ impl Subject<'_> {
     fn includes_lacked(self, lacked: &LackedRoster) -> bool {
         match self {
             Self::Team(team, lowest) => may_replace(lacked, team, lowest),
-            Self::Below(tops) => tops.iter().any(|top| top.holds(&lacked.0)),
+            Self::Below(tops) => is_gap(lacked) || tops.iter().any(|top| top.holds(&lacked.0)),
         }
     }
 }
@@ -61,7 +61,15 @@ impl AnswerContext<'_> {
             support = self.with_second_word_on_admins(team, lowest, support)?;
         }
         let awaited = self.awaited(|fact| subject.includes_awaited(self.trust.view(), fact))?;
-        Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+        Ok(support.and_then(|index| awaited.or(self.facts_missed()).map_or(Ok(index), Err)))
+    }
+
+    /// The refusal for an open gap, in which any roster or admin may be missing.
+    pub(super) fn facts_missed(&self) -> Option<Staleness> {
+        self.ledger.gap_cause().map(|cause| match cause {
+            Cause::HeldBackBy(peer) => Staleness::FactsMissed { peer: Some(peer) },
+            _ => Staleness::FactsMissed { peer: None },
+        })
     }
 
     /// Takes `support` away if a part of `subject` could have been left out for want of room. Without one, that goes for

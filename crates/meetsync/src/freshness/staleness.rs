@@ -95,6 +95,13 @@ too many came to remember them all: give it them all, and then declare that they
         /// The key that signed it.
         signer: Key,
     },
+    /// Its disk was full, failed or was damaged, and it may lack rosters that it cannot name. So it answers nothing
+    /// about teams. It still answers about keys.
+    #[error("{}", facts_missed(.peer))]
+    FactsMissed {
+        /// A peer that has held facts back, and must be met again. There may be more. `None` if no meeting ends it.
+        peer: Option<Key>,
+    },
     /// The answer rests on an enrollment that no witness has seen here yet, and so none has said whether its key is revoked.
     #[error(
         "the enrollment of {key:.8} came after the meetings that this answer rests on, so no witness has said whether \
@@ -135,7 +142,24 @@ fn not_agreed(subtree: &Option<Key>) -> String {
     };
     format!(
         "no recent meeting has settled {what}; meet {WITNESS} and that keeps that scope, until the meeting is \
-         finished. If {which} has used up its allowance, its sponsor must first raise that"
+         finished. If {which} has used up its allowance, its sponsor must first raise that. A device whose own status \
+         says that it awaits or has missed facts is no witness for the teams concerned"
+    )
+}
+
+fn facts_missed(peer: &Option<Key>) -> String {
+    let what = match peer {
+        Some(key) => format!(
+            "its disk was full or failed in a meeting with {key:.8}, which then held back facts that could change any \
+             team; finish a meeting with that device, once both have room and it is confirmed and has lost nothing"
+        ),
+        None => "its disk has lost or declined facts that it cannot name, and that could change any team; if an import \
+                 has failed, repeat it"
+            .into(),
+    };
+    format!(
+        "{what}. Otherwise this ends with the first meeting after one period with room. To end it sooner, give it all \
+         that a well-informed device holds, and then declare that the facts were handed in again"
     )
 }
 

@@ -1,11 +1,13 @@
 //! Takes facts from the device's own operator, or from a snapshot: all that are valid, and as pending those that may be.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
+use super::awaited::Source;
 use super::commit_builder::{CommitBuilder, FactSource};
-use super::{Intake, Ledger, Refusal};
+use super::{Cause, Intake, Ledger, Refusal};
+use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
 use crate::store::{Prefetch, Record, Result, StoreError, Subtree, View};
@@ -115,7 +117,10 @@ impl Ledger {
         let declined = checked.iter().enumerate().filter(|(place, _)| is_declined(*place));
         let declined = declined.filter_map(|(_, fact)| fact.as_deref().ok());
         let is_kept = self.keep(FactSource::Operator, declined.clone());
-        if are_awaited && let Err(error) = self.await_added(declined) {
+        let hash = || FactId::of(&checked.iter().flatten().flat_map(|fact| fact.id().0).collect_vec());
+        if declined.clone().next().is_none() {
+            self.note_imported(hash);
+        } else if are_awaited && let Err(error) = self.await_added(declined, hash()) {
             tracing::warn!(%error, "could not note the declined rosters");
         }
         let is_acknowledged = is_kept && !are_own && checked.iter().all(|fact| fact.is_ok());
@@ -124,11 +129,16 @@ impl Ledger {
         )
     }
 
-    fn await_added<'f>(&self, declined: impl Iterator<Item = &'f Fact>) -> Result<()> {
+    fn await_added<'f>(&self, declined: impl Iterator<Item = &'f Fact> + Clone, batch: FactId) -> Result<()> {
         let (anywhere, keep) = (Subtree::default(), self.store().keep());
         let is_kept = |fact: &&Fact| fact.as_roster().zip(keep).is_none_or(|(it, keep)| keep.holds(&it.team));
-        let signers_first = declined.filter(is_kept).sorted_by_key(|fact| fact.as_roster().is_some());
-        self.await_facts(signers_first.map(|fact| (fact, &anywhere)))
+        let vias: HashMap<_, _> =
+            declined.clone().filter_map(|fact| Some((fact.id(), fact.via()?))).collect();
+        let depth = |fact: &&Fact| {
+            std::iter::successors(fact.via(), |id| vias.get(id).copied()).take(MAX_CHAIN + 1).count()
+        };
+        let signers_first = declined.filter(is_kept).sorted_by_cached_key(depth);
+        self.await_facts(signers_first.map(|fact| (fact, &anywhere)), Source::Other(Cause::Import(batch)))
     }
 
     fn commit_added(

@@ -75,6 +75,7 @@ impl Conclusions {
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
+                has_all_of_witness: progress.has_all_of_peer(),
                 full_at_witness: if store.is_caught_up() && store.keep().is_none() {
                     Vec::new()
                 } else {

@@ -184,6 +184,18 @@ class OnAWholeDevice(ProcessTest):
         self.meet_a_witness()
         self.assert_answers(NO)
 
+    def test_facts_missed(self):
+        uninformed = self.peer()
+        self.start()
+        with self.full_disk():
+            self.root.sponsor("newcomer", "--scope", TEAM)
+            self.meet_a_witness()
+        self.gate.ok("meet", uninformed.address)
+        self.assert_refuses("facts_missed", f"in a meeting with {self.root.key[:8]}, which then held back facts")
+        self.assert_answers(YES, self.member.key)
+        self.meet_a_witness()
+        self.assert_answers(YES)
+
     def test_enrolled_since(self):
         self.start()
         peer = self.peer("--keep", "north")

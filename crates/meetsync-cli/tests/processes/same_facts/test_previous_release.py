@@ -4,7 +4,7 @@ import os
 import unittest
 from pathlib import Path
 
-from support import NO, YES, Device, ProcessTest
+from support import NO, STALE, YES, Device, ProcessTest
 
 PREVIOUS = os.environ.get("MEETSYNC_PREVIOUS", "")
 TEAM = "north/a"
@@ -62,6 +62,30 @@ class WithThePreviousRelease(ProcessTest):
     def test_it_is_called_with_the_news(self):
         self.begin(self.device("root"), Previous(self, "depot"))
         self.assert_one_meeting_brings_the_news(self.root, self.depot)
+
+    def test_it_takes_no_word_about_teams_from_a_device_whose_full_disk_has_missed_facts(self):
+        """The depot is sent only a subkey, so that it cannot name what a peer may hold back."""
+        self.begin(self.device("root"), self.device("depot"))
+        self.root.sponsor("overall", "--role", "admin")
+        phone = Previous(self, "phone")
+        request = phone.ok("join", self.root.ok("invite")["invitation"], "--name", "phone")["request"]
+        phone.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+        for device in phone, self.depot:
+            device.meet(self.root)
+        self.root.sponsor("app", "--role", "subkey")
+        config = self.depot.dir / "config.toml"
+        usual = config.read_text()
+        for text in usual.replace("disk_reserve_bytes = ", "disk_reserve_bytes = 1000000000"), usual:
+            self.depot.stop()
+            config.write_text(text)
+            self.depot.serve(log="off")
+            if text != usual:
+                self.assertEqual(self.depot.api("POST", "/v1/meetings", {"address": self.root.address})[1]["fault"], "disk")
+        phone.serve().meet(self.depot)
+        self.assertEqual((self.answers(phone), phone.run("check", self.kept).returncode), ([STALE, STALE, NO], YES))
+        self.depot.meet(self.root)
+        phone.meet(self.depot)
+        self.assertEqual(self.answers(phone), [YES, NO, NO])
 
     def test_its_store_opens_whole_after_the_upgrade(self):
         self.begin(Previous(self, "root"), Previous(self, "depot"))

@@ -39,6 +39,11 @@ enum Staleness {
     FactAwaited {
         signer: Key,
     },
+    /// The disk was full, failed or was damaged, and the device may lack rosters that it cannot name. It answers nothing
+    /// about teams until it has finished a meeting with `peer`, which held facts back, or has had room for one period.
+    FactsMissed {
+        peer: Option<Key>,
+    },
     /// The enrollment of `key` came after the meetings that the answer rests on. The next meeting settles it.
     EnrolledSince {
         key: Key,

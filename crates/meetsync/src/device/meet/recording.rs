@@ -6,6 +6,7 @@ use crate::device::{Device, Error};
 use crate::freshness::CalledRevoked;
 use crate::meeting::{Agreement, OwnChains};
 use crate::store::Subtree;
+use crate::trust::Trust;
 
 impl Device {
     /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
@@ -61,6 +62,7 @@ impl Device {
         {
             return Ok(false);
         }
+        self.review_gap(&trust, &agreement)?;
         let is_exhaustive = agreement.is_exhaustive;
         if is_exhaustive {
             self.catch_up(&trust, &agreement)?;
@@ -80,6 +82,17 @@ impl Device {
         self.review_awaited();
         self.store().notify();
         Ok(true)
+    }
+
+    fn review_gap(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
+        let Agreement { as_of, lacked_by_witness: lacked, .. } = agreement;
+        if let Some(peer) = agreement.witness.last().filter(|_| agreement.has_all_of_witness) {
+            self.0.ledger.note_all_received(trust, *peer, *as_of, lacked)?;
+        }
+        if agreement.is_exhaustive || !agreement.only_unvouched.is_empty() {
+            self.0.ledger.note_full_witness(trust, *as_of, lacked)?;
+        }
+        Ok(())
     }
 
     pub(in crate::device) fn make_room_for_agreements(&self) -> Result<(), Error> {

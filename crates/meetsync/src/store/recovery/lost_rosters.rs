@@ -15,7 +15,8 @@ use crate::store::{Listing, Store, Subtree, View};
 
 /// The first bytes of the hash of a roster's members.
 pub(crate) type MembersHint = [u8; Listing::HASH_PREFIX_BYTES];
-pub(in crate::store) type LossHandler = Box<dyn Fn(Vec<RosterName>) + Send + Sync>;
+/// It gets `None` for records that no index names, which may have been any rosters.
+pub(in crate::store) type LossHandler = Box<dyn Fn(Option<Vec<RosterName>>) + Send + Sync>;
 
 /// What is known of a roster without its bytes.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -49,6 +50,12 @@ impl Store {
     /// A repair calls `handler` before it gives up the old index, and with the store's locks held.
     pub(crate) fn on_lost_rosters(&self, handler: LossHandler) {
         _ = self.on_lost_rosters.set(handler);
+    }
+
+    pub(super) fn report_lost(&self, rosters: Option<Vec<RosterName>>) {
+        if let Some(handler) = self.on_lost_rosters.get() {
+            handler(rosters);
+        }
     }
 }
 

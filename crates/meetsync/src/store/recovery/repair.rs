@@ -7,6 +7,7 @@
 //! It notes its [progress](super::progress) as it
 //! goes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -47,6 +48,8 @@ impl Store {
         let (_no_commit, mut appender) = (self.commits.pause(), self.appender.lock());
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
+        // The old index names the records up to here.
+        let listed = self.current.read().end.max(manifest.indexed).max(manifest.segment);
         if what.starts_with(opening::NOT_REWRITTEN) {
             let health = Arc::new(damaged.after_repair());
             match self.start(&mut manifest, &health, None) {
@@ -130,6 +133,9 @@ impl Store {
         (repaired.closed, repaired.indexing.has_unconverted_records) =
             (found.closed, found.has_unconverted_records);
         let is_whole = manifest.extents().iter().all(|old| covers(&repaired.closed, old, acknowledged));
+        if has_lost_any(&repaired.closed, &segments, listed..acknowledged) {
+            self.report_lost(None);
+        }
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = repaired.closed.last().is_some_and(|last| last.end > acknowledged);
         let may_be_cut = is_head_sure == Some(false) && segments.iter().any(|it| it.end > acknowledged);
@@ -203,7 +209,7 @@ impl Store {
 
     fn report_losses(&self, restoring: &mut Restoring, manifest: &mut Manifest) -> Result<()> {
         let (damaged, mut rosters) = (self.current.read().clone(), Vec::new());
-        let report = |rosters| self.on_lost_rosters.get().map_or((), |handler| handler(rosters));
+        let report = |rosters| self.report_lost(Some(rosters));
         let are_all = restoring.visit_lost_rosters(&damaged, |roster| {
             rosters.push(roster);
             if rosters.len() >= self.caps().unstored_rosters {
@@ -211,7 +217,11 @@ impl Store {
             }
         })?;
         report(rosters);
-        if are_all { Ok(()) } else { manifest.update(&*self.disk, |it| it.losses.has_lost_index = true) }
+        if !are_all {
+            self.report_lost(None);
+            manifest.update(&*self.disk, |it| it.losses.has_lost_index = true)?;
+        }
+        Ok(())
     }
 
     /// Every segment file that has anything in it, whatever the manifest says.
@@ -298,6 +308,16 @@ impl Store {
 /// A flush takes its sum of checksums from the disk, so it may have taken in a bit that has been put right since.
 fn is_within_one_bit(sum: u32, other: u32) -> bool {
     sum.wrapping_sub(other).min(other.wrapping_sub(sum)).count_ones() <= 1
+}
+
+/// Whether a record is gone from that `part` of the log. It goes by the files, since the manifest may be lost.
+fn has_lost_any(intact: &[Extent], files: &[Extent], part: Range<Position>) -> bool {
+    // Each repair leaves a position unused, but no record is as short as a signature.
+    const LESS_THAN_A_RECORD: Position = 64;
+    let end = files.iter().map(|file| file.end).fold(part.start, Position::max);
+    let is_intact =
+        |file: &Extent| covers(intact, &Extent { start: file.start.max(part.start), ..*file }, part.end);
+    end.saturating_add(LESS_THAN_A_RECORD) < part.end || !files.iter().all(is_intact)
 }
 
 /// Whether the acknowledged part of `old` is intact.

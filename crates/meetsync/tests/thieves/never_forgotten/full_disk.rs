@@ -78,7 +78,10 @@ fn an_invalid_revocation_does_not_carry_junk_into_the_reserve() {
         let junk = net.enroll(thief, Role::Device).enrollment();
         victim.is_given(thief, &with_false_revocation(&net, thief, junk), 2);
     }
-    assert_eq!(victim.disk.free_bytes().unwrap(), RESERVE - 1);
+    // The file `gap` names the one peer that was told of the full disk.
+    let gap = victim.disk.open("gap").unwrap().size().unwrap();
+    assert!(gap < 100);
+    assert_eq!(victim.disk.free_bytes().unwrap() + gap, RESERVE - 1);
     assert!(victim.hears(&[net.revoke(&net.coordinators[0], thief)], thief));
 }
 

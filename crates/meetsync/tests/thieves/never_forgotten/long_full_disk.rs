@@ -72,6 +72,15 @@ fn one_loss_leaves_no_doubt_once_there_is_room() {
         run_on_full_disks(&scene);
         let tablet = scene.start();
         scene.assert_thief_stays_out(&tablet);
+        if lost == LOG {
+            // No index lists the end of that log, which may have had rosters.
+            assert_eq!(
+                tablet.status().unwrap().partly_stale,
+                Some(meetsync::Staleness::FactsMissed { peer: None })
+            );
+            scene.net.clock.advance(meetsync::Settings::default().stale_after);
+            scene.assert_thief_stays_out(&tablet);
+        }
         assert!(tablet.status().unwrap().partly_stale.is_none());
     }
 }

@@ -226,7 +226,7 @@ async fn declare_current(State(node): Shared) -> Reply {
     .await
 }
 
-/// Takes the operator's word that this device has again been given the revocations that it dropped.
+/// Takes the operator's word that this device has again been given the revocations that it dropped, or else the facts that it missed.
 #[utoipa::path(post, path = "/v1/declare-handed-in-again", responses((status = OK, body = Object)))]
 async fn declare_handed_in_again(State(node): Shared) -> Reply {
     answer(node, |node| Ok(node.device.declare_handed_in_again().map(|()| serde_json::Map::new())?)).await

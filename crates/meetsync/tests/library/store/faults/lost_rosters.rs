@@ -1,11 +1,12 @@
 //! No older roster answers in the place of one that the disk has lost or declined.
 
 use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
 use meetsync::{Caps, Error, Settings, Staleness, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
-use meetsync_testkit::network::{count_held, maintain, settings};
+use meetsync_testkit::network::{count_held, give, maintain, settings};
 
 use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
 
@@ -31,10 +32,10 @@ fn meet_a_witness_with(tablet: &Tablet, facts: &[Fact]) {
     (0..2).for_each(|_| dock(&tablet.device, &witness));
 }
 
-/// The version in force, or `None` if a roster is awaited.
+/// The version in force, or `None` if a roster is awaited, by name or as part of a gap.
 fn version(tablet: &Tablet, team: usize) -> Option<u64> {
     match tablet.device.roster(&tablet.net.teams[team][0].scope) {
-        Err(Error::Stale(Staleness::FactAwaited { .. })) => None,
+        Err(Error::Stale(Staleness::FactAwaited { .. } | Staleness::FactsMissed { .. })) => None,
         answer => Some(answer.unwrap().map_or(0, |roster| roster.version)),
     }
 }
@@ -79,6 +80,16 @@ fn one_that_nobody_has_is_given_up_a_period_after_catching_up() {
         meet_a_witness_with(&tablet, &[]);
         assert_eq!(version(&tablet, 1), expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "limit A")] // Known issue: bug 371.
+fn a_removal_that_nobody_brings_within_a_period_allows_nobody() {
+    let net = Network::new();
+    let tablet = after_loss(&net, &versions(&net));
+    net.clock.advance(tablet.settings.stale_after);
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None, "limit A");
 }
 
 #[test]
@@ -157,6 +168,39 @@ fn and_one_that_no_table_lists_after_a_restart() {
     assert_eq!(version(&tablet, 1), None, "an older roster answers");
 }
 
+#[test]
+fn a_loss_that_no_index_names_stops_every_team_for_a_period_after_catching_up() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], Settings::default());
+    tablet.take_from_peer(&rosters[1..]);
+    spoil(&tablet, &rosters[1]);
+    let mut tablet = tablet.mended();
+    for expected in [[None; 2], [Some(1), Some(0)]] {
+        net.clock.advance(tablet.settings.stale_after);
+        tablet = tablet.restart();
+        meet_a_witness_with(&tablet, &[]);
+        assert_eq!([1, 2].map(|team| version(&tablet, team)), expected);
+        assert!(tablet.device.is_trusted(&net.teams[1][3].key()).unwrap());
+    }
+}
+
+#[test]
+fn a_lost_manifest_or_index_costs_no_record_and_so_stops_no_team() {
+    for lost in ["manifest", "index"] {
+        let net = Network::new();
+        let mut tablet = tablet(&net, &[]);
+        tablet.device.compact(&mut |_, _| {}).unwrap();
+        give(&tablet.device, &versions(&net));
+        for _ in 0..2 {
+            tablet.files(lost).iter().for_each(|name| tablet.store.remove(name).unwrap());
+            tablet = tablet.mended();
+            meet_a_witness_with(&tablet, &[]);
+            assert_eq!(version(&tablet, 1), Some(2), "without its {lost}");
+        }
+    }
+}
+
 /// A peer brings a removal, and the device ends before any maintenance. Its record is then lost.
 fn version_after(end: fn(&Tablet)) -> Option<u64> {
     let net = Network::new();
@@ -176,7 +220,6 @@ fn and_one_that_came_just_before_a_clean_stop() {
 }
 
 #[test]
-#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
 fn also_if_the_disk_is_nearly_down_to_its_reserve() {
     let stop = |tablet: &Tablet| {
         tablet.store.leave_free(tablet.settings.disk_reserve_bytes + 500_000);
@@ -186,7 +229,6 @@ fn also_if_the_disk_is_nearly_down_to_its_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
 fn and_one_that_came_just_before_a_kill() {
     assert_eq!(version_after(|_| {}), None, "an older roster answers");
 }
@@ -291,28 +333,30 @@ fn also_if_its_signers_enrollment_is_declined_with_it_and_then_comes_alone() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks 2 of the declined facts")] // Known issue: bug 5520.
 fn also_if_the_enrollment_of_its_signers_sponsor_is_declined_too() {
     assert_awaited_below_declined_admins(2);
 }
 
 #[test]
-fn of_too_many_declined_ones_one_stands_for_all_its_signers_teams() {
+fn too_many_declined_ones_stop_every_team_for_a_period() {
     let net = Network::new();
     let of_root =
         Vec::from_iter(net.teams[..10].iter().map(|team| net.root.roster(team[0].scope.as_str(), 1, &[])));
     let tablet = after_declining(&net, &of_root);
-    assert!((0..10).all(|team| version(&tablet, team).is_none()));
+    assert!((0..24).all(|team| version(&tablet, team).is_none()));
+    net.clock.advance(tablet.settings.stale_after);
     meet_a_witness_with(&tablet, &of_root);
     assert!((0..10).all(|team| version(&tablet, team) == Some(1)));
 }
 
 #[test]
-fn a_thiefs_push_out_no_other_teams_and_stop_none() {
+fn a_thiefs_push_out_no_other_teams() {
     let net = Network::new();
     let thief = &net.teams[2][0];
     let flood = (0..50).map(|number| thief.roster(&format!("{}/{number}", thief.scope), u64::MAX, &[]));
     let tablet = after_declining(&net, &Vec::from_iter(flood.chain(versions(&net))));
+    // The gap is for the thief's own that had no place.
+    tablet.device.declare_handed_in_again().unwrap();
     assert_eq!([1, 3].map(|team| version(&tablet, team)), [None, Some(0)]);
 }
 
@@ -329,12 +373,30 @@ fn version_below_declined_conflicts(count: u64) -> Option<u64> {
 }
 
 #[test]
+fn also_in_an_import_until_that_is_repeated() {
+    let net = Network::new();
+    let (team, [first, removal]) = (&net.teams[1], versions(&net));
+    let rivals = |version| [4, 5].map(|listed| net.roster(&team[0], version, &team[..listed]));
+    let conflicts = Vec::from_iter((3..11).flat_map(rivals));
+    let (tablet, import) = (tablet(&net, &[first]), [&conflicts[..], &[removal]].concat());
+    tablet.store.leave_free(tablet.settings.disk_reserve_bytes - 1);
+    drop(tablet.device.add_facts(&import));
+    assert_eq!(count_held(&tablet.device, &import), 0);
+    tablet.store.make_room();
+    let tablet = tablet.restart();
+    give(&tablet.device, &conflicts);
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None, "an older roster answers");
+    give(&tablet.device, &import);
+    assert_eq!(version(&tablet, 1), Some(2));
+}
+
+#[test]
 fn control_a_removal_is_awaited_below_seven_declined_conflicts() {
     assert_eq!(version_below_declined_conflicts(7), None);
 }
 
 #[test]
-#[should_panic(expected = "an older roster answers")] // Known issue: bug 3420.
 fn a_removal_is_awaited_below_eight_declined_conflicts() {
     assert_eq!(version_below_declined_conflicts(8), None, "an older roster answers");
 }

@@ -606,6 +606,11 @@ fn a_remnant_with_a_false_signature_is_not_taken() {
     }
 }
 
+/// A loss that takes the index too stops all answers about teams, which would hide one from an older roster.
+fn end_the_gap(tablet: &Tablet) {
+    tablet.device.declare_handed_in_again().unwrap();
+}
+
 /// The peer's roster still lists the member that the depot's has removed. No maintenance runs after the meeting.
 #[test]
 fn no_answer_comes_from_an_older_roster_before_the_search() {
@@ -617,6 +622,7 @@ fn no_answer_comes_from_an_older_roster_before_the_search() {
     lose_the_first_file_and_every_copy_of_its_cards(&tablet);
     let tablet = tablet.mended();
     (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
+    end_the_gap(&tablet);
     assert!(!tablet.device.is_allowed(&team[3].key(), &scope).unwrap());
     assert_eq!(tablet.device.roster(&scope).unwrap().unwrap().version, 51);
 }
@@ -669,6 +675,7 @@ fn nor_before_a_later_search() {
     (0..2).for_each(|_| dock(&tablet.device, &without.device));
     assert!(tablet.device.status().unwrap().caught_up);
     (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
+    end_the_gap(&tablet);
     let roster = tablet.device.roster(&facts[0].as_roster().unwrap().team).unwrap().unwrap();
     assert!(roster.lists(&team[0].key()) && roster.version == 50, "it answers from the older roster");
 }
@@ -696,6 +703,7 @@ fn a_disk_that_is_too_full_for_the_remnants_stops_answers_only_until_it_has_room
     assert!(matches!(answer, Err(Error::Disk(_))), "{answer:?}");
     tablet.store.make_room();
     assert!(tablet.device.is_trusted(&net.teams[19][4].key()).unwrap());
+    end_the_gap(&tablet);
     assert_eq!(tablet.device.roster(&net.teams[1][0].scope).unwrap().unwrap().version, 50);
 }
 

@@ -155,6 +155,11 @@ fn setting_the_date_does_not_bring_back_the_roster_before_a_declined_one() {
     assert_eq!(versions, [None; 2]);
 }
 
+/// The gap stops the answers about all teams, and would hide what the list does.
+fn end_the_gap(device: &Device) {
+    device.declare_handed_in_again().unwrap();
+}
+
 #[test]
 fn a_device_is_no_witness_for_a_team_whose_later_roster_it_awaits() {
     for (is_dialer, is_still_full) in itertools::iproduct!([true, false], [true, false]) {
@@ -166,6 +171,7 @@ fn a_device_is_no_witness_for_a_team_whose_later_roster_it_awaits() {
         earlier.hear(&first);
         depot.fill_disk();
         depot.hear(&removal);
+        end_the_gap(&depot);
         if !is_still_full {
             depot.disk.leave_free(1 << 30);
         }
@@ -188,6 +194,7 @@ fn version_by_word_of_full_depot(net: &Network, held: &[Fact], declined: &[Fact]
     let [depot, gate] = [16, 17].map(|at| Node::new(net, at, held));
     depot.fill_disk();
     depot.hear(&[held, declined].concat());
+    end_the_gap(&depot);
     gate.meet(&depot);
     gate.version(&net.teams[0][0].scope)
 }
@@ -230,6 +237,7 @@ fn a_handover_is_stale_while_the_device_or_its_witness_awaits_a_roster_of_the_le
     let [depot, gate] = [16, 17].map(|at| Node::new(&net, at, &[]));
     depot.fill_disk();
     depot.hear(&removal);
+    end_the_gap(&depot);
     depot.disk.leave_free(1 << 30);
     gate.meet(&depot);
     let stale =
@@ -273,12 +281,14 @@ fn allows_after_catching_up(source: Source) -> [Option<bool>; 3] {
         if source == Source::Bundle {
             let [exported, imported] = [&*root, &gate].map(|device| device.start_bundle().unwrap());
             give(&gate, &held);
-            let attestation = root.vouch_for_bundle(&exported, &[0; 32]).unwrap().unwrap();
-            gate.catch_up_from_bundle(&imported, &[0; 32], &attestation).unwrap();
+            if let Some(attestation) = root.vouch_for_bundle(&exported, &[0; 32]).unwrap() {
+                gate.catch_up_from_bundle(&imported, &[0; 32], &attestation).unwrap();
+            }
         } else if source == Source::Meeting {
             meet(&gate, &root);
         }
-        assert!(gate.status().unwrap().caught_up);
+        // The root attests neither a snapshot nor a bundle.
+        assert_eq!(gate.status().unwrap().caught_up, source == Source::Meeting);
         gate
     });
     [None, Some(&*root), Some(&other)].map(|peer| {
@@ -297,7 +307,6 @@ fn nor_does_its_snapshot_or_bundle_give_a_yes() {
 }
 
 #[test]
-#[should_panic(expected = "limit B")] // Known issue: bug 4100.
 fn nor_does_the_word_of_a_device_that_has_caught_up_from_it() {
     assert_eq!(allows_after_catching_up(Source::Meeting)[2], None, "limit B");
 }

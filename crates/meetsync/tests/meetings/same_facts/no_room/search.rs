@@ -175,6 +175,8 @@ fn run(seed: u64) -> (BTreeSet<String>, usize) {
         node.disk.make_room();
         node.meet(&carrier);
     }
+    // Each waits for the others, if they have held facts back from its full disk.
+    nodes.iter().array_combinations().for_each(|[one, other]| _ = one.meet(other));
     let said = nodes.each_ref().map(|node| answers(&net, node, &keys));
     if !said.iter().all_equal() || said[0].iter().any(|(_, answer)| answer.is_none()) {
         faults.insert("not all answer alike in the end".into());

@@ -130,6 +130,13 @@ fn assert_refusals_end_by_a_meeting(is_with_the_carrier: bool) {
         meet(if is_with_the_carrier { &carrier } else { &other }, &tablet);
     }
     assert!(is_revoked(&tablet, scene.stolen()) && tablet.is_trusted(&net.teams[1][3].key()).unwrap());
+    // Only the carrier can say that it has held back no roster.
+    let held_back = meetsync::Staleness::FactsMissed { peer: Some(carrier.key()) };
+    assert_eq!(tablet.status().unwrap().partly_stale, (!is_with_the_carrier).then_some(held_back));
+    if !is_with_the_carrier {
+        net.clock.advance(meetsync::Settings::default().stale_after);
+        meet(&other, &tablet);
+    }
     assert_eq!(tablet.status().unwrap().partly_stale, None);
     assert!(!tablet.is_waiting_for_disk());
 }

@@ -59,7 +59,7 @@ export const wholeKey = (key) =>
 
 const WITNESS = "a trusted device that is confirmed";
 
-export function whyStale({ reason, seconds, subtree, branch, witness, key, signer }) {
+export function whyStale({ reason, seconds, subtree, branch, witness, key, signer, peer }) {
   switch (reason) {
     case "not_caught_up":
       return `It has not caught up yet. Let it finish a meeting with ${WITNESS}, or provision it from a snapshot.`;
@@ -101,6 +101,13 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         keyLink(signer),
         " signed, or for revocations below that key, or has lost such a roster to damage, and may still lack it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, or have an admin sign that roster anew, and again until its version is above the missing one. If the revocations were too many to name, this ends only after one period with room.",
       ];
+    case "facts_missed":
+      if (!peer) return `Its disk has lost or declined facts that it cannot name, and that could change any team. If an import has failed, repeat it. ${HOW_A_GAP_ENDS}`;
+      return [
+        "Its disk was full or failed in a meeting with ",
+        keyLink(peer),
+        `, which then held back facts that could change any team. Bring the two together, once both have room and that device is confirmed and has lost nothing. ${HOW_A_GAP_ENDS}`,
+      ];
     case "enrolled_since":
       return [
         "The enrollment of ",
@@ -118,7 +125,9 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
   }
 }
 
-export const HOW_TO_CONFIRM =
+export const HOW_A_GAP_ENDS =
+  "Otherwise this ends with the first meeting after one period with room. To end it sooner, give it all that a well-informed device holds, and run meetsync declare-current --handed-in-again.";
+const HOW_TO_CONFIRM =
   "Let it meet a confirmed device outside that branch. If none helps: after a wipe, damage or a restore, provision it from a snapshot; if it was only booted or moved, run “meetsync declare-current”.";
 
 export const staleNote = ({ stale }) =>

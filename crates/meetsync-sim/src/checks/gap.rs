@@ -1,0 +1,70 @@
+//! A device that has told a peer of a full disk answers nothing about teams, until it has met that peer again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meetsync::fact::{Key, Scope};
+
+use super::{Checked, Observer, Question, ensure};
+
+#[derive(Clone, Default)]
+pub struct GapWatch {
+    /// The peers that it must still be waiting for, each with when the meeting began in which it told that peer.
+    told: BTreeMap<Key, Duration>,
+    /// All that it has ever met.
+    met: BTreeSet<Key>,
+    /// When a disk was last seen to be short of room, to fail or to be harmed, or the device died in a call.
+    trouble_at: Option<Duration>,
+    faults_seen: u64,
+}
+
+impl GapWatch {
+    /// That meeting may bring what the peer has held back.
+    pub fn begins_meeting(&mut self, peer: Key) {
+        self.told.remove(&peer);
+        self.met.insert(peer);
+    }
+
+    /// Its file may be lost or never written, or its operator has spoken.
+    pub fn may_be_forgotten(&mut self) {
+        self.told.clear();
+    }
+
+    /// `faults` is a count that grows with each, or `None` while one lasts.
+    pub fn note_faults(&mut self, faults: Option<u64>, now: Duration) {
+        if faults != Some(self.faults_seen) {
+            (self.trouble_at, self.faults_seen) = (Some(now), faults.unwrap_or(self.faults_seen));
+        }
+    }
+}
+
+impl Observer {
+    /// It has said that its disk is full, in a meeting that `began` then.
+    pub fn told_of_full_disk(&mut self, peer: Key, began: Duration) {
+        if self.contacts.iter().filter(|it| it.peer == peer && it.began >= began).count() == 1 {
+            self.gap.told.insert(peer, began);
+        }
+    }
+
+    /// It has answered about `team`.
+    pub(super) fn check_no_gap(&self, team: &Scope) -> Checked {
+        let waited_for = self.gap.told.iter().find(|(_, began)| self.time.now() - **began < self.period);
+        ensure!(Room, waited_for.is_none(), "it answers for {team}, and {waited_for:?} has held facts back");
+        Ok(())
+    }
+
+    /// It has refused, since it has missed facts of `peer`, or facts that it cannot name.
+    pub(super) fn check_gap(&self, question: &Question, peer: Option<Key>) -> Checked {
+        ensure!(Room, question.team().is_some(), "{question:?} is about no team, and waits for missed facts");
+        let has_cause = self.gap.trouble_at.is_some() && peer.is_none_or(|it| self.gap.met.contains(&it));
+        ensure!(Room, has_cause, "{question:?} waits for {peer:?}, and its disk has cost it nothing");
+        let has_brought_all = self.contacts.iter().any(|contact| {
+            Some(contact.peer) == peer
+                && contact.is_whole.get()
+                && Some(contact.began) > self.gap.trouble_at
+                && !contact.warnings.borrow().lack_any()
+        });
+        ensure!(Room, !has_brought_all, "{question:?} waits for {peer:?}, after a complete meeting");
+        Ok(())
+    }
+}

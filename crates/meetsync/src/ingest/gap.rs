@@ -1,0 +1,333 @@
+//! The **gap**: the device knows that its disk has cost it facts, and cannot say which.
+//!
+//! A peer that is told of a full disk holds back all but revocations, and damage can take records that no index names.
+//! Any of those facts could be a roster that removes a member. So while a gap is open, the device answers nothing about
+//! teams, and tells its peers that it is no witness for them. It still answers about keys.
+//!
+//! Each [cause](Cause) ends when its source has delivered again. A source may be gone for good, so each also ends after
+//! one period with room. `journal/decisions/the-gap.md` has the rules that were tried, and the attacks on this one.
+//!
+//! The gap is kept in a file on both disks. The file's presence is the gap, and its content only narrows it: a disk
+//! that is full to the last byte still takes an empty file.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::awaited::{ANY_ROSTER, RETRY_AFTER, SAVES_PER_PERIOD, least_time_since};
+use super::{LackedRoster, Ledger};
+use crate::fact::{FactId, Key, NetworkId, Scope};
+use crate::platform::{Clock, Disk};
+use crate::store::{Result, Subtree, View, files, write_note};
+use crate::trust::Trust;
+
+const FILE: &str = "gap";
+
+/// A peer hears of a gap as of a missing admin of the whole network, which release 077a285c understands too. These stand
+/// for her chain. Both are weak keys, whose signatures never verify, so nobody can enroll or revoke them.
+const NOT_RECEIVED: Key = Key([0; 32]);
+const LOST: Key = Key([0xff; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// This peer was told that the disk is full. A later meeting that brings all its facts ends that.
+    HeldBackBy(Key),
+    /// The disk has declined more rosters or admins of an import than can be awaited by name. This is a hash of the ids in
+    /// that batch, and importing the same batch again ends it.
+    Import(FactId),
+    /// Nothing says what is missing, or who has it.
+    Unnamed,
+    /// The device has caught up from a witness that lacked something, and has met no better one. It passes that warning
+    /// on. Its own answers do not count that witness anyway, so this cause stops none, and a liar gains nothing by it.
+    Inherited,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Wait {
+    cause: Cause,
+    /// The time with room so far, at least.
+    waited: Duration,
+    /// Whether there was room at the last review.
+    is_counting: bool,
+    /// The uptime at which it last arose, or zero if that was before the start.
+    #[serde(skip)]
+    arose_at: Duration,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Waits {
+    all: Vec<Wait>,
+    /// The uptime up to which the time is counted.
+    as_of: Duration,
+}
+
+pub(super) struct Gap {
+    /// The store's, and the second if there is one.
+    disks: Vec<Arc<dyn Disk>>,
+    network: NetworkId,
+    clock: Arc<dyn Clock>,
+    most_causes: usize,
+    waits: Mutex<Arc<Waits>>,
+    /// The uptime at the start, until the first review. Held while the waits are changed and saved.
+    started: Mutex<Option<Duration>>,
+    /// The uptime at which to write the file again, if a disk has not taken it.
+    save_at: Mutex<Option<Duration>>,
+}
+
+impl Gap {
+    /// `disks` begins with the store's.
+    pub fn read(
+        disks: Vec<Arc<dyn Disk>>,
+        network: NetworkId,
+        clock: Arc<dyn Clock>,
+        most_causes: usize,
+    ) -> Result<Self> {
+        let (mut copies, mut has_unreadable) = (Vec::new(), false);
+        for (index, disk) in disks.iter().enumerate() {
+            // A second disk that fails must not keep the device from starting.
+            if files::is_there(&**disk, FILE)
+                .or_else(|error| if index == 0 { Err(error) } else { Ok(false) })?
+            {
+                match files::read_note::<(NetworkId, Waits)>(&**disk, FILE) {
+                    Some((of, waits)) => copies.extend((of == network).then_some(waits)),
+                    None => has_unreadable = true,
+                }
+            }
+        }
+        let mut copies = copies.into_iter();
+        let mut waits = copies.next().unwrap_or_default();
+        // A copy that could not take a new cause was emptied, so one that can be read has them all. But a kill may have
+        // come between the two writes.
+        for other in copies.flat_map(|copy| copy.all) {
+            if !waits.has(other.cause) {
+                waits.all.push(Wait { is_counting: false, ..other });
+            }
+        }
+        if has_unreadable && waits.all.is_empty() {
+            waits.all.push(Wait::new(Cause::Unnamed, Duration::ZERO));
+        }
+        let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
+        Ok(Self { disks, network, clock, most_causes, waits, started, save_at: None.into() })
+    }
+
+    /// Returns once that is durable, or the disks have failed to take it.
+    pub fn open(&self, cause: Cause) {
+        let (_turn, before) = (self.started.lock(), self.waits());
+        let has_place = before.has(cause) || before.all.len() < self.most_causes;
+        let cause = if has_place { cause } else { Cause::Unnamed };
+        let mut waits = Waits::clone(&before);
+        waits.all.retain(|wait| wait.cause != cause);
+        waits.all.push(Wait::new(cause, self.clock.uptime()));
+        // Each acknowledgement of a meeting says the same, and need not cost a write.
+        if before.all.iter().any(|old| old.cause == cause && old.waited.is_zero() && !old.is_counting) {
+            *self.waits.lock() = Arc::new(waits);
+        } else {
+            tracing::warn!(?cause, "it may lack rosters that it cannot name");
+            self.save(waits);
+        }
+    }
+
+    fn close(&self, has_ended: impl Fn(&Wait) -> bool) {
+        let _turn = self.started.lock();
+        let mut waits = Waits::clone(&self.waits());
+        if waits.all.extract_if(.., |wait| has_ended(wait)).count() > 0 {
+            self.save(waits);
+        }
+    }
+
+    fn review(&self, has_room: bool, period: Duration) {
+        let (mut started, before, now) = (self.started.lock(), self.waits(), self.clock.uptime());
+        let passed = least_time_since(before.as_of, *started, now);
+        let is_due = started.take().is_some() || passed >= period / SAVES_PER_PERIOD;
+        let counted = before.all.iter().map(|wait| {
+            let waited = wait.waited.saturating_add(passed * u32::from(has_room && wait.is_counting));
+            Wait { waited, is_counting: has_room, ..wait.clone() }
+        });
+        let all = counted.filter(|wait| wait.waited < period).collect_vec();
+        let has_changed =
+            all.len() < before.all.len() || before.all.iter().any(|wait| wait.is_counting != has_room);
+        // An uptime of an earlier boot would be taken off the time that is waited in this one.
+        if has_changed || (is_due && has_room && !all.is_empty()) {
+            self.save(Waits { all, as_of: now });
+        }
+    }
+
+    fn waits(&self) -> Arc<Waits> {
+        self.waits.lock().clone()
+    }
+
+    pub fn causes(&self) -> Vec<Cause> {
+        self.waits().all.iter().map(|wait| wait.cause).collect()
+    }
+
+    pub fn save_at(&self) -> Option<Duration> {
+        *self.save_at.lock()
+    }
+
+    pub fn retry_saving(&self) {
+        let _turn = self.started.lock();
+        if self.save_at().is_some() {
+            self.save(Waits::clone(&self.waits()));
+        }
+    }
+
+    fn save(&self, waits: Waits) {
+        let waits = Arc::new(waits);
+        *self.waits.lock() = waits.clone();
+        let written = self.disks.iter().map(|disk| self.write(&**disk, &waits)).fold(Ok(()), Result::and);
+        let save_at = written.is_err().then(|| self.clock.uptime() + RETRY_AFTER);
+        if let (Err(error), None) = (written, std::mem::replace(&mut *self.save_at.lock(), save_at)) {
+            tracing::warn!(%error, "could not save which facts it has missed, and will try again");
+        }
+    }
+
+    fn write(&self, disk: &dyn Disk, waits: &Waits) -> Result<()> {
+        if waits.all.is_empty() {
+            files::remove_if_there(disk, FILE)?;
+            return Ok(disk.sync_names()?);
+        }
+        let Err(error) = write_note(disk, FILE, &(self.network, waits)) else { return Ok(()) };
+        let saved = files::read_note::<(NetworkId, Waits)>(disk, FILE);
+        if !saved.is_some_and(|(of, saved)| of == self.network && saved.covers(waits)) {
+            // Creating it anew would leave a moment without the file.
+            let file = if files::is_there(disk, FILE)? { disk.open(FILE) } else { disk.create(FILE) }?;
+            disk.sync_names()?;
+            if file.size()? > 0 {
+                file.truncate(0)?;
+                file.sync()?;
+            }
+        }
+        Err(error)
+    }
+}
+
+impl Wait {
+    fn new(cause: Cause, arose_at: Duration) -> Self {
+        Self { cause, waited: Duration::ZERO, is_counting: false, arose_at }
+    }
+}
+
+impl Waits {
+    fn has(&self, cause: Cause) -> bool {
+        self.all.iter().any(|wait| wait.cause == cause)
+    }
+
+    /// Whether it waits for all that `other` does, and as long.
+    fn covers(&self, other: &Self) -> bool {
+        other
+            .all
+            .iter()
+            .all(|new| self.all.iter().any(|old| old.cause == new.cause && old.waited <= new.waited))
+    }
+}
+
+impl Ledger {
+    /// To be called before `peer` is told that the disk is full.
+    pub(crate) fn note_holding_back(&self, peer: &Subtree) {
+        self.gap.open(peer.last().map_or(Cause::Unnamed, |key| Cause::HeldBackBy(*key)));
+    }
+
+    /// The cause that stops its answers about teams, if any does. One that no meeting ends comes first.
+    pub(crate) fn gap_cause(&self) -> Option<Cause> {
+        let own = self.gap.causes().into_iter().filter(|cause| *cause != Cause::Inherited);
+        own.min_by_key(|cause| matches!(cause, Cause::HeldBackBy(_)))
+    }
+
+    /// The entry by which its peers hear of the gap.
+    pub(super) fn gap_as_lacked(&self) -> Option<LackedRoster> {
+        let causes = self.gap.causes();
+        let key = if causes.contains(&Cause::Unnamed) { LOST } else { NOT_RECEIVED };
+        (!causes.is_empty()).then(|| (Subtree::from_iter([key]), Scope::ALL, ANY_ROSTER.0, ANY_ROSTER.1))
+    }
+
+    /// A meeting that began at `as_of` has brought all that `peer` holds and both keep. The peer has `lacked` these.
+    pub(crate) fn note_all_received(
+        &self,
+        trust: &Trust,
+        peer: Key,
+        as_of: Duration,
+        lacked: &[LackedRoster],
+    ) -> Result<()> {
+        let cause = Cause::HeldBackBy(peer);
+        // It may have lost what it held back. If a gap of any kind counted, two full disks would wait for each other.
+        let has_lost =
+            || Ok(lacked.iter().any(|it| it.0[..] == [LOST]) || names_deciding_roster(trust, lacked)?);
+        if self.gap.waits().has(cause) && !(has_lost() as Result<bool>)? {
+            self.gap.close(|wait| wait.cause == cause && wait.arose_at <= as_of);
+        }
+        Ok(())
+    }
+
+    /// A meeting that began at `as_of` is enough to catch up, and its witness has `lacked` these. To be called before the
+    /// store is marked as caught up.
+    pub(crate) fn note_full_witness(
+        &self,
+        trust: &Trust,
+        as_of: Duration,
+        lacked: &[LackedRoster],
+    ) -> Result<()> {
+        let is_first = !self.store().is_caught_up();
+        if is_first || self.gap.waits().has(Cause::Inherited) {
+            match is_warning(trust, lacked)? {
+                true if is_first => self.gap.open(Cause::Inherited),
+                true => {}
+                false => self.gap.close(|wait| wait.cause == Cause::Inherited && wait.arose_at <= as_of),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a device that caught up from `view` would lack something that this one knows to be missing.
+    pub fn knows_of_missing_rosters(&self, view: &View) -> Result<bool> {
+        is_warning(&self.trust_at(view.clone()), &self.lacked_rosters(view, usize::MAX))
+    }
+
+    /// The disk has declined nothing of a batch. `hash` gives what [`Cause::Import`] would call it.
+    pub(super) fn note_imported(&self, hash: impl FnOnce() -> FactId) {
+        if self.gap.causes().iter().any(|cause| matches!(cause, Cause::Import(_))) {
+            let cause = Cause::Import(hash());
+            self.gap.close(|wait| wait.cause == cause);
+        }
+    }
+
+    /// On the operator's word.
+    pub(crate) fn close_gap(&self) {
+        self.gap.close(|_| true);
+    }
+
+    /// Ends the causes that have had room for `period`. The time runs only while a peer could bring what is missing.
+    pub(super) fn review_gap(&self, period: Duration) {
+        if !self.gap.waits().all.is_empty() {
+            self.gap.review(!self.store().is_low_on_space() && !self.has_lost_past(), period);
+        }
+    }
+}
+
+/// Whether a peer's entry stands for its gap.
+pub(crate) fn is_gap((chain, ..): &LackedRoster) -> bool {
+    matches!(chain[..], [NOT_RECEIVED | LOST])
+}
+
+fn is_warning(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool> {
+    Ok(lacked.iter().any(is_gap) || names_deciding_roster(trust, lacked)?)
+}
+
+/// Whether a disk has lost or declined a roster that would decide here, and is not held. A roster that a full subtree has
+/// declined is named without its members, and does not count: a thief can bring that about anywhere.
+fn names_deciding_roster(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool> {
+    for roster @ (chain, team, version, members) in lacked {
+        if members.is_some()
+            && (*version, *members) != ANY_ROSTER
+            && trust.view().keep().is_none_or(|keep| keep.holds(team))
+            && trust.view().lacks_too(roster)?
+            && trust.is_live(chain)?
+            && trust.apparent_roster(team)?.is_none_or(|in_force| in_force.version <= *version)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
