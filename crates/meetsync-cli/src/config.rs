@@ -94,7 +94,7 @@ impl Default for Config {
             kiss_baud: 9600,
             kiss_callsign: Callsign::default(),
             kiss_every: Duration::from_secs(10),
-            kiss_max_bytes: 256,
+            kiss_max_bytes: 255,
         }
     }
 }
@@ -241,7 +241,8 @@ kiss_port = {kiss_port}
 kiss_baud = {kiss_baud}
 kiss_callsign = "{kiss_callsign}"
 
-# The radio sends at most one datagram in about this time, of at most so many bytes.
+# The radio sends at most one frame in about this time, of at most so many bytes. That counts the
+# 16 bytes of the AX.25 header.
 kiss_every = "{kiss_every}"
 kiss_max_bytes = {kiss_max_bytes}
 "#

@@ -17,6 +17,11 @@ const UNNUMBERED: [u8; 2] = [0x03, 0xf0];
 /// More than the longest datagram behind the longest header.
 const MAX_FRAME_BYTES: usize = 2048;
 
+/// The longest datagram whose AX.25 frame has at most `max_frame_bytes`. KISS's own bytes never go on the air.
+pub fn room_in(max_frame_bytes: usize) -> usize {
+    max_frame_bytes.saturating_sub(2 * ADDRESS_BYTES + UNNUMBERED.len())
+}
+
 pub fn encode(source: &Callsign, datagram: &[u8]) -> Vec<u8> {
     let mut frame = vec![END, DATA];
     for byte in [&DESTINATION[..], &source.address(), &UNNUMBERED, datagram].concat() {

@@ -153,10 +153,11 @@ impl Schedule {
 
 impl Schedule {
     pub(crate) fn start(background: &Background, device: meetsync::Device, every: Duration) -> Result<Self> {
-        let schedule = Mutex::new(Some(device.schedule(every)?));
+        let mut schedule = device.schedule(every)?;
+        schedule.watch_for_sleep();
         let shared = Arc::new(Shared {
             opener: Process::current(),
-            schedule,
+            schedule: Mutex::new(Some(schedule)),
             device: Mutex::new(Some(device.clone())),
             changed: Condvar::new(),
             meetings: Mutex::default(),

@@ -1,7 +1,7 @@
 //! Revocations with no connection: by command, and between daemons that share nothing but a radio channel.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -101,4 +101,37 @@ fn news_from_before_the_start_is_repeated_until_a_modem_that_went_away_carries_i
 
     in_range(accept(&roots_modem), accept(&phones_modem));
     eventually(|| is_revoked(&phone, &tablet));
+}
+
+/// The lengths of the first so many frames, as they go on the air.
+fn frame_lengths(modem: TcpStream, count: usize) -> Vec<usize> {
+    let frames = BufReader::new(modem).split(0xc0).map(Result::unwrap).filter(|frame| !frame.is_empty());
+    // Neither the KISS command nor an escape is sent.
+    frames.take(count).map(|frame| frame[1..].iter().filter(|byte| **byte != 0xdb).count()).collect()
+}
+
+#[test]
+fn no_frame_is_longer_than_the_setting_with_its_header() {
+    // The short form has 106 bytes, and the header 16.
+    for (kiss_max_bytes, fits) in [(122, true), (121, false)] {
+        let (root, tablet, []) = fleet();
+        root.ok(&["revoke", &tablet, "--yes"]);
+        let modem = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (kiss_port, kiss_every) = (modem.local_addr().unwrap().to_string(), Duration::from_millis(10));
+        root.configure(Config { kiss_port, kiss_every, kiss_max_bytes, ..Config::default() });
+        let _daemon = root.serve();
+        let lengths = frame_lengths(accept(&modem), 10);
+        assert!(lengths.len() == 10 && lengths.iter().all(|length| *length <= kiss_max_bytes), "{lengths:?}");
+        assert_eq!(lengths[0] == 122, fits);
+    }
+}
+
+/// The place of the longer frame shows where in its repeats the revocation is.
+#[test]
+fn the_repeats_begin_anew_when_the_link_to_the_modem_has_failed() {
+    let (root, tablet, []) = fleet();
+    root.ok(&["revoke", &tablet, "--yes"]);
+    let (_daemon, modem) = serve_with_modem(&root);
+    let lost = frame_lengths(accept(&modem), 6);
+    assert_eq!(frame_lengths(accept(&modem), 6), lost, "the fifth goes whole, and the others do not");
 }

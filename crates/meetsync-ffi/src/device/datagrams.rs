@@ -66,6 +66,14 @@ impl Broadcast {
         Ok(self.running.lock().as_mut().ok_or_else(stopped)?.hear(&datagram)?)
     }
 
+    /// Call it when the link to the radio has failed, and the last so many `turns` may not have reached the air. What was
+    /// sent in those is repeated from the start.
+    pub fn resend_last(&self, turns: u64) -> Result<()> {
+        check_process(self.opener)?;
+        self.running.lock().as_mut().ok_or_else(stopped)?.resend_last(turns);
+        Ok(())
+    }
+
     /// Call it before `Device.shut_down`. Until then it keeps the folder in use, as a meeting does.
     pub fn stop(&self) {
         if self.opener.is_current() {

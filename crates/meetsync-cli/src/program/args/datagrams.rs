@@ -7,8 +7,8 @@ pub enum DatagramCommand {
     /// Print a key's revocation as one datagram, in hex
     Make {
         key: KeyName,
-        /// The most that the radio carries: 233 for Meshtastic, 124 for Bluetooth advertising
-        #[arg(long, value_name = "BYTES", default_value_t = 233)]
+        /// The most that the radio carries: 231 for Meshtastic, 124 for Bluetooth advertising
+        #[arg(long, value_name = "BYTES", default_value_t = 231)]
         max_bytes: usize,
     },
     /// Verify and take a datagram. It does not count as a meeting

@@ -17,6 +17,7 @@ mod tasks;
 mod tests;
 mod tries;
 mod urgency;
+mod waking;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -41,6 +42,7 @@ pub use meter::Meter;
 pub use tasks::{Attempt, Next, Peer};
 use tries::{Ending, Stage, Try, has_compared_all, was_worth_its_opening};
 use urgency::{Round, Urgency};
+use waking::SleepWatch;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The pause after a meeting in which facts crossed. It doubles after each one in which none did.
@@ -61,7 +63,8 @@ const ADVERTISEMENT_LIFE: Duration = Duration::from_secs(300);
 /// Whom to meet and when, for all of a device's transports. An address is any text that they can dial.
 ///
 /// Do what [`next_task`](Self::next_task) says, and ask it again after every other call. Call
-/// [`update`](Self::update) at the start and after each [`Device::on_change`].
+/// [`update`](Self::update) at the start and after each [`Device::on_change`]. On a real clock, first call
+/// [`watch_for_sleep`](Self::watch_for_sleep).
 pub struct Schedule {
     entries: BTreeMap<String, AddressEntry>,
     /// The tries under way. One may outlive its peer's entry.
@@ -74,6 +77,7 @@ pub struct Schedule {
     is_battery_low: bool,
     beacon_key: Option<BeaconKey>,
     advertising: Option<Advertising>,
+    sleep_watch: Option<SleepWatch>,
     clock: Arc<dyn Clock>,
     random: ChaCha8Rng,
 }
@@ -115,6 +119,7 @@ impl Schedule {
             is_battery_low: false,
             beacon_key: None,
             advertising: None,
+            sleep_watch: None,
             clock,
             random: ChaCha8Rng::from_seed(seed),
         }
@@ -262,6 +267,15 @@ impl Schedule {
     /// What to do now. Call it again after each task, and after telling the schedule anything.
     pub fn next_task(&mut self) -> Next {
         let now = self.clock.uptime();
+        self.hurry_if_woken(now);
+        let next = self.task_at(now);
+        match &mut self.sleep_watch {
+            Some(watch) => watch.shorten(next, now),
+            None => next,
+        }
+    }
+
+    fn task_at(&mut self, now: Duration) -> Next {
         self.entries
             .retain(|_, entry| entry.sighting().is_none_or(|last| now < last.at + ADVERTISEMENT_LIFE));
         self.begin_round(now);

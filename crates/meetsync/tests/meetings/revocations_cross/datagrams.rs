@@ -10,7 +10,7 @@ use meetsync_testkit::{Member, Network, key, roots};
 use proptest::prelude::*;
 
 const IPHONE_BYTES: usize = 124;
-const MESHTASTIC_BYTES: usize = 233;
+const MESHTASTIC_BYTES: usize = 231;
 const SHORT_BYTES: usize = 106;
 /// More than the longest life of a timer.
 const ALL_TURNS: usize = 4100;
@@ -161,6 +161,29 @@ fn news_is_sent_at_once_then_ever_more_rarely_and_in_the_end_no_more() {
     for (doublings, (earlier, later)) in (1..).zip(turns.iter().tuple_windows()) {
         assert!((1 << (doublings - 1)..=1 << doublings).contains(&(later - earlier)), "{turns:?}");
     }
+}
+
+#[test]
+fn after_an_outage_the_repeats_begin_anew_but_not_for_ever() {
+    let net = Network::new();
+    let device = net.device(&net.teams[1][3], &[net.revoke(&net.teams[0][0], &net.teams[0][4])]);
+    let mut radio = device.broadcast(256).unwrap();
+    let early = [(); 6].map(|()| {
+        let turns = sending_turns(&mut radio, 2 * ALL_TURNS);
+        radio.resend_last(2 * ALL_TURNS as u64);
+        turns.iter().filter(|turn| **turn < 15).count() >= 4
+    });
+    assert_eq!(early, [true, true, true, true, true, false]);
+}
+
+#[test]
+fn what_was_last_sent_before_an_outage_does_not_begin_anew() {
+    let net = Network::new();
+    let device = net.device(&net.teams[1][3], &[net.revoke(&net.teams[0][0], &net.teams[0][4])]);
+    let mut radio = device.broadcast(256).unwrap();
+    sending_turns(&mut radio, 2 * ALL_TURNS);
+    radio.resend_last(ALL_TURNS as u64);
+    assert!(sending_turns(&mut radio, 100).is_empty());
 }
 
 #[test]

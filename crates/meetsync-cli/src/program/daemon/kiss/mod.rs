@@ -20,6 +20,9 @@ const LONGEST_RETRY: Duration = Duration::from_secs(30);
 /// Bounds what a slip in the settings can do to a channel, or to the clock's arithmetic.
 const SHORTEST_TURN: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_secs(24 * 3600);
+/// How long frames may have gone into a dead connection before it fails. Linux is told to give up much sooner, but other
+/// systems retransmit for about this long.
+const LONGEST_SILENT_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
 /// Returns at once unless a port is set. The thread ends with the process, which the store survives at any point.
 pub async fn run(node: Arc<Node>) {
@@ -28,8 +31,8 @@ pub async fn run(node: Arc<Node>) {
     }
     loop {
         let node = node.clone();
-        let start =
-            move || node.device.broadcast(node.config.kiss_max_bytes).map(|one| keep_open(&node, one));
+        let room = kiss::room_in(node.config.kiss_max_bytes);
+        let start = move || node.device.broadcast(room).map(|one| keep_open(&node, one));
         let error = threads::run(start).await.and_then(Result::err);
         tracing::error!(?error, "the radio has stopped, and will be started again");
         tokio::time::sleep(LONGEST_RETRY).await;
@@ -37,14 +40,17 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// A modem may be plugged in late, or restarted. No turn passes meanwhile, so the news of that time is sent afterwards.
+/// What was sent shortly before the link failed may never have reached the modem, so its repeats begin anew.
 fn keep_open(node: &Node, mut broadcast: Broadcast) -> Infallible {
     let (name, mut pause) = (&node.config.kiss_port, FIRST_RETRY);
     loop {
-        let tried = Instant::now();
+        let (tried, mut turns) = (Instant::now(), 0);
         let Err(error) = Port::open(name, node.config.kiss_baud).and_then(|port| {
             tracing::info!(port = name, "the radio's modem is connected");
-            exchange(node, &mut broadcast, port)
+            exchange(node, &mut broadcast, port, &mut turns)
         });
+        let turns_in_doubt = LONGEST_SILENT_OUTAGE.div_duration_f64(usual_turn(node)).ceil() as u64;
+        broadcast.resend_last(turns.min(turns_in_doubt));
         if tried.elapsed() > LONGEST_RETRY {
             pause = FIRST_RETRY;
         }
@@ -56,10 +62,16 @@ fn keep_open(node: &Node, mut broadcast: Broadcast) -> Infallible {
     }
 }
 
-fn exchange(node: &Node, broadcast: &mut Broadcast, mut port: Port) -> io::Result<Infallible> {
+/// Counts the `turns` that it takes.
+fn exchange(
+    node: &Node,
+    broadcast: &mut Broadcast,
+    mut port: Port,
+    turns: &mut u64,
+) -> io::Result<Infallible> {
     let mut decoder = Decoder::default();
     loop {
-        let turn_ends = Instant::now() + jittered(node.config.kiss_every);
+        let turn_ends = Instant::now() + jittered(usual_turn(node));
         while let Some(left) = turn_ends.checked_duration_since(Instant::now()) {
             for byte in port.receive(left)? {
                 if let Some(datagram) = decoder.push(byte) {
@@ -67,6 +79,7 @@ fn exchange(node: &Node, broadcast: &mut Broadcast, mut port: Port) -> io::Resul
                 }
             }
         }
+        *turns += 1;
         match broadcast.next_turn() {
             Ok(Some(datagram)) => port.send(&kiss::encode(&node.config.kiss_callsign, &datagram))?,
             Ok(None) => {}
@@ -86,8 +99,12 @@ fn hear(node: &Node, broadcast: &mut Broadcast, datagram: &[u8]) {
     }
 }
 
+fn usual_turn(node: &Node) -> Duration {
+    node.config.kiss_every.clamp(SHORTEST_TURN, LONGEST_TURN)
+}
+
 /// Neighbours hear the news at the same moment, and must not all pass it on at the same moment.
 fn jittered(turn: Duration) -> Duration {
     let fraction = f64::from(getrandom::u32().unwrap_or(u32::MAX)) / f64::from(u32::MAX);
-    turn.clamp(SHORTEST_TURN, LONGEST_TURN).mul_f64(0.5 + fraction)
+    turn.mul_f64(0.5 + fraction)
 }

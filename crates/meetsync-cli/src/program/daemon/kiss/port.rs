@@ -15,6 +15,8 @@ use socket2::{SockRef, TcpKeepalive};
 
 /// A few datagrams, so that a flood cannot make the sender miss its turn.
 const READ_BYTES: usize = 512;
+/// A modem on TCP that acknowledges nothing for so long counts as gone.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 pub struct Port(File);
 
@@ -55,7 +57,12 @@ fn tcp(address: &str) -> io::Result<OwnedFd> {
         .ok_or_else(|| io::Error::other("a modem's address needs a port, such as 127.0.0.1:8001"))?;
     let stream = TcpStream::connect(&*address.resolve()?)?;
     // A modem that has lost its power closes nothing, and the channel may be quiet for days.
-    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    let socket = SockRef::from(&stream);
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(LONGEST_SILENCE).with_interval(LONGEST_SILENCE))?;
+    // No keepalive is sent while a frame is unacknowledged.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket.set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
     stream.set_nonblocking(true)?;
     Ok(stream.into())
 }
@@ -72,4 +79,16 @@ fn serial(path: &str, baud: u32) -> io::Result<OwnedFd> {
     settings.input_modes -= InputModes::IXOFF;
     tcsetattr(&device, OptionalActions::Now, &settings)?;
     Ok(device)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_fails_when_its_frames_stay_unacknowledged() {
+        let modem = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = Port::open(&modem.local_addr().unwrap().to_string(), 0).unwrap();
+        assert_eq!(SockRef::from(&port.0).tcp_user_timeout().unwrap(), Some(LONGEST_SILENCE));
+    }
 }

@@ -33,6 +33,7 @@ pub struct PeerFinder {
 impl PeerFinder {
     pub fn new(device: &Device, config: &Config) -> Result<Self, meetsync::Error> {
         let mut schedule = device.schedule(config.meet_every)?;
+        schedule.watch_for_sleep();
         if !config.metered_peers.is_empty() {
             schedule.set_metered(config.metered_peers.clone(), device.meter(config.metered_bytes_per_day)?);
         }

@@ -28,6 +28,8 @@ const SHARED_NEWS: usize = 256;
 const SHARED_ORPHANS: usize = 64;
 /// Anyone can make up orphans, so together they get one turn in so many at most.
 const TURNS_PER_ORPHAN: u64 = 8;
+/// How often a timer begins anew after an outage. Or a modem that drops idle connections would keep the radio busy for ever.
+const MAX_RESTARTS: u32 = 4;
 
 /// The revocations of roots, admins and devices that a device passes on over one radio.
 ///
@@ -76,6 +78,9 @@ struct Timer {
     /// How often it has been begun, and the pieces that are left of the last time.
     times: u32,
     unsent: VecDeque<Vec<u8>>,
+    /// The last turn that it has had.
+    sent_in: Option<u64>,
+    restarts: u32,
 }
 
 impl Device {
@@ -112,6 +117,18 @@ impl Broadcast {
         match self.next_from_store() {
             Err(error @ Error::Disk(_)) => self.next_from_home()?.map(Some).ok_or(error),
             next => next,
+        }
+    }
+
+    /// Call it when the link to the radio has failed, and the last so many `turns` may not have reached the air. The
+    /// revocations that were sent in those begin their repeats anew, each at most four times.
+    pub fn resend_last(&mut self, turns: u64) {
+        let is_in_doubt = |timer: &&mut Timer| timer.sent_in.is_some_and(|sent| self.turn - sent < turns);
+        for timer in self.timers.values_mut().filter(is_in_doubt) {
+            timer.begin_anew(self.turn);
+        }
+        if turns > 0 {
+            self.unjudged.clear();
         }
     }
 
@@ -165,6 +182,7 @@ impl Broadcast {
                     None => (timer.due, timer.awaits_enrollment) = (None, true),
                 }
             } else if let Some(bytes) = timer.next_piece(&self.device, &view, &key, self.max_bytes)? {
+                timer.sent_in = Some(self.turn);
                 if timer.unsent.is_empty() {
                     timer.back_off(self.turn, &mut self.random);
                 }
@@ -257,6 +275,8 @@ impl Broadcast {
                     overheard: None,
                     enough_overheard: ENOUGH_OVERHEARD,
                     times: 0,
+                    sent_in: None,
+                    restarts: 0,
                     unsent: VecDeque::new(),
                 },
             );
@@ -336,6 +356,14 @@ impl Timer {
         } else {
             WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
         })
+    }
+
+    fn begin_anew(&mut self, turn: u64) {
+        if self.restarts < MAX_RESTARTS {
+            self.restarts += 1;
+            (self.doublings, self.times, self.due, self.overheard) = (0, 0, Some(turn), None);
+            self.unsent.clear();
+        }
     }
 
     fn back_off(&mut self, turn: u64, random: &mut ChaCha20Rng) {

@@ -1,6 +1,7 @@
 mod budgets;
 mod hanging_up;
 mod histories;
+mod waking;
 
 use parking_lot::Mutex;
 
