@@ -14,9 +14,7 @@ def is_true(history, call, before, after):
     key = call.args["key"]
     match call.body["result"]:
         case "revoked":
-            signers = (history.catalog.views[id]["author"] for id in history.catalog.revocations.get(key, ()) if after.holds(id))
-            may_be_taken = not before.revoked(key) and not all(map(before.finished, (key, *signers)))
-            return call.body["key"] == key and after.revoked(key) and may_be_taken
+            return call.body["key"] == key and after.revoked(key) and not before.revoked(key)
         case "already_revoked":
             return after.revoked(key)
         case "unknown_key":

@@ -162,11 +162,10 @@ def may_be_announced(history, run, id, earlier, later):
 
 
 def may_be_heard(history: History, run: Run, id: str, earlier: Holding, later: Holding) -> bool:
-    """A datagram brings the revocation of a key that is enrolled but cut off, if its signer is trusted."""
+    """A datagram brings the revocation of a key that is enrolled but cut off, whoever signed it."""
     key = history.catalog.revoked_by[id]
     calls = (call for call in run.all_calls if call.op == "hears" and call.args["key"] == key and call.start <= later.time and earlier.time <= call.end)
-    return bool(history.items.enrollments[key] & later.mask) and any(
-        (not call.body or call.body["result"] == "revoked") and not run.least_trust(call.start).finished(history.catalog.views[id]["author"]) for call in calls)
+    return bool(history.items.enrollments[key] & later.mask) and any(not call.body or call.body["result"] == "revoked" for call in calls)
 
 
 def check_orphans(history, findings, run, earlier, later, orphans):

@@ -1,4 +1,4 @@
-"""A datagram brings the revocation of a cut-off key with no meeting, if the hearer trusts its signer."""
+"""A datagram brings the revocation of a cut-off key with no meeting, whoever signed it."""
 import unittest
 
 from ..judge import judge, travel
@@ -28,8 +28,9 @@ def is_reported(lies):
 class HeardOrphans(unittest.TestCase):
     def test_it_needs_no_meeting(self):
         self.assertFalse(is_reported({}))
+        self.assertFalse(is_reported({"the revocation": "by the fallen"}))
 
     def test_no_other_is_excused(self):
-        for lies in {"the revocation": "by the fallen"}, {"the key": "C"}, {"the reply": {"result": "unknown_key"}}, {"it comes late": True}:
+        for lies in {"the key": "C"}, {"the reply": {"result": "unknown_key"}}, {"it comes late": True}:
             with self.subTest(lies=lies):
                 self.assertTrue(is_reported(lies))

@@ -11,11 +11,11 @@ use crate::error::{MeetsyncError, Result, check_process};
 /// What came of a datagram. Only `Revoked` has changed anything.
 #[uniffi::remote(Enum)]
 enum Heard {
-    /// The key was trusted, and its revocation is now durable and in force.
+    /// The key was trusted or cut off, and its revocation is now durable and in force.
     Revoked { key: Key },
     /// It is a valid revocation of a key that was revoked already.
     AlreadyRevoked { key: Key },
-    /// It names an enrollment that is not held, or a key that is not trusted here.
+    /// It names an enrollment that is not held, or a key that is neither trusted nor cut off here.
     UnknownKey,
     /// A holder of the members' secret made it, but it is no valid revocation.
     Invalid,

@@ -198,7 +198,12 @@ fn after_a_restart_the_latest_goes_first_and_every_other_follows() {
     sent.iter().for_each(|datagram| _ = hearer.hear_datagram(datagram).unwrap());
     assert!(net.teams.iter().all(|team| is_revoked(&hearer, &team[4])));
     let short = sent.iter().filter(|datagram| datagram.len() == SHORT_BYTES).count();
-    assert!(short < 4 * history.len() && sent.len() - short < 2 * history.len(), "{short} of {}", sent.len());
+    // Each goes whole once, in three pieces, and the latest five twice.
+    assert!(
+        short < 4 * history.len() && sent.len() - short == 3 * (history.len() + 5),
+        "{short} of {}",
+        sent.len()
+    );
 }
 
 #[test]
@@ -503,7 +508,6 @@ fn after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_spo
 }
 
 #[test]
-#[should_panic(expected = "it never went whole")] // Known issue: bug 3442.
 fn and_so_it_does_in_pieces() {
     assert_an_earlier_one_goes_whole(IPHONE_BYTES);
 }
@@ -557,13 +561,11 @@ fn and_goes_on_repeating_it_if_the_key_is_cut_off_later() {
 }
 
 #[test]
-#[should_panic(expected = "it is never sent")] // Known issue: bug 5053.
 fn and_sends_that_of_the_fallen_sponsor() {
     assert_it_is_sent_beside_its_sponsors_fall(true, |net| &net.teams[0][0]);
 }
 
 #[test]
-#[should_panic(expected = "it waits behind the fallen team")] // Known issue: bug 5440.
 fn nor_does_a_fallen_team_hold_up_anothers_orphan() {
     let net = Network::new();
     let (coordinator, neighbour) = (&net.coordinators[0], &net.teams[net.coordinators.len()][0]);
@@ -604,21 +606,18 @@ fn the_revocation_of_a_cut_off_key_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
 fn also_if_the_fallen_admin_has_signed_it() {
     let net = Network::new();
     assert_either_order_outlasts_a_second_sponsor(&net, &net.teams[0][0]);
 }
 
 #[test]
-#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
 fn also_if_the_key_has_revoked_itself() {
     let net = Network::new();
     assert_either_order_outlasts_a_second_sponsor(&net, &net.teams[0][4]);
 }
 
 #[test]
-#[should_panic(expected = "it is dropped")] // Known issue: bug 4256.
 fn also_from_a_single_datagram_whose_sender_knows_of_the_handover() {
     let net = Network::new();
     let (tablet, successor) = (&net.teams[0][4], &net.teams[1][0]);
@@ -627,4 +626,18 @@ fn also_from_a_single_datagram_whose_sender_knows_of_the_handover() {
     let hearer = net.device(&net.teams[2][3], &[net.depose(0)]);
     let heard = hearer.hear_datagram(&sender.datagram(&tablet.key(), 1300).unwrap().unwrap()).unwrap();
     assert_eq!(heard, Heard::Revoked { key: tablet.key() }, "it is dropped");
+}
+
+/// The short form leaves out the consent that its enrollment has, so without that the hearer cannot tell it from a forgery.
+#[test]
+#[should_panic(expected = "it cannot be verified")] // Known issue: bug 4256.
+fn also_if_that_datagram_has_room_only_for_the_short_form() {
+    let net = Network::new();
+    let (tablet, successor) = (&net.teams[0][4], &net.teams[1][0]);
+    let copy = net.enroll_again(successor, tablet, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.depose(0), net.revoke(&net.root, &copy)]);
+    let hearer = net.device(&net.teams[2][3], &[net.depose(0)]);
+    let heard =
+        hearer.hear_datagram(&sender.datagram(&tablet.key(), IPHONE_BYTES).unwrap().unwrap()).unwrap();
+    assert_eq!(heard, Heard::Revoked { key: tablet.key() }, "it cannot be verified");
 }

@@ -74,7 +74,7 @@ proptest! {
 }
 
 #[test]
-fn a_datagram_brings_in_only_valid_revocations_of_trusted_keys() {
+fn a_datagram_brings_in_only_valid_revocations_of_enrolled_keys() {
     let net = Network::new();
     let (thief, honest) = (&net.teams[0][4], &net.teams[1][0]);
     let (minted, cut_off) = (net.enroll(thief, Role::Subkey), &net.teams[2][4]);
@@ -86,7 +86,8 @@ fn a_datagram_brings_in_only_valid_revocations_of_trusted_keys() {
         (net.revoke(thief, honest), Heard::Invalid),
         (net.revoke(thief, &net.teams[2][0]), Heard::Invalid),
         (net.revoke(thief, &minted), Heard::UnknownKey),
-        (net.revoke(cut_off, cut_off), Heard::UnknownKey),
+        (net.revoke(thief, cut_off), Heard::Invalid),
+        (net.revoke(cut_off, &net.enroll(cut_off, Role::Subkey)), Heard::UnknownKey),
     ] {
         assert_eq!(victim.hear_datagram(&whole(&fact)).unwrap(), heard, "{fact:?}");
     }
@@ -340,7 +341,7 @@ fn revocations_of_made_up_keys_get_one_turn_in_eight_and_hold_back_no_others() {
 }
 
 #[test]
-fn a_tablets_made_up_subkeys_are_never_sent_and_an_admins_keys_not_after_her_fall() {
+fn a_tablets_made_up_subkeys_are_never_sent_and_a_fallen_admins_keys_only_for_a_while() {
     let net = Network::new();
     let relay = net.device(&net.teams[20][4], &[]);
     let mut radio = relay.broadcast(1300).unwrap();
@@ -350,7 +351,36 @@ fn a_tablets_made_up_subkeys_are_never_sent_and_an_admins_keys_not_after_her_fal
     give(&relay, &junk(&net.teams[1][0], Role::Device));
     sent_in(&mut radio, 20);
     give(&relay, &[net.depose(1)]);
-    let heard =
-        sent_in(&mut radio, 200).iter().map(|it| relay.hear_datagram(it).unwrap()).dedup().collect_vec();
-    assert_eq!(heard, [Heard::AlreadyRevoked { key: net.teams[1][0].key() }]);
+    let fall = Heard::AlreadyRevoked { key: net.teams[1][0].key() };
+    let mut heard_in =
+        |turns| sent_in(&mut radio, turns).iter().map(|it| relay.hear_datagram(it).unwrap()).collect_vec();
+    assert!(heard_in(2).contains(&fall));
+    assert!(heard_in(200).iter().filter(|heard| **heard != fall).count() <= 200 / 8);
+    assert!(heard_in(8000).len() <= 21 * 12);
+    assert_eq!(heard_in(4200), []);
+}
+
+/// She has enrolled 300 puppets before her fall, and now broadcasts their revocations again and again.
+#[test]
+fn a_revoked_thief_gets_no_more_passed_on_by_radio_than_by_calling_and_her_replays_cost_no_signature() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let puppets = (0..300).map(|_| net.enroll(thief, Role::Device)).collect_vec();
+    let (relay, neighbour) = net.pair(&puppets.iter().map(Member::enrollment).collect_vec());
+    let third = net.device(&net.teams[22][4], &puppets.iter().map(Member::enrollment).collect_vec());
+    [&relay, &neighbour, &third].into_iter().for_each(|device| give(device, &[net.depose(0)]));
+    let mut radio = relay.broadcast(256).unwrap();
+    let junk = puppets.iter().map(|puppet| whole(&net.revoke(thief, puppet))).collect_vec();
+    for (datagram, puppet) in junk.iter().zip(&puppets) {
+        assert_eq!(radio.hear(datagram).unwrap(), Heard::Revoked { key: puppet.key() });
+    }
+    let before = work::so_far().signatures;
+    assert!(junk.iter().all(|it| matches!(radio.hear(it).unwrap(), Heard::AlreadyRevoked { .. })));
+    assert_eq!(work::so_far().signatures, before);
+
+    sent_in(&mut radio, 1200).iter().for_each(|datagram| _ = neighbour.hear_datagram(datagram).unwrap());
+    meetsync_testkit::link::meet(&third, &relay);
+    for device in [&neighbour, &third] {
+        assert_eq!(puppets.iter().filter(|puppet| is_revoked(device, puppet)).count(), 64);
+    }
 }

@@ -14,7 +14,6 @@ use super::{Heard, packing, sealing};
 use crate::device::{Device, Error};
 use crate::fact::Key;
 use crate::store::{Subtree, View, in_fair_order};
-use crate::trust::Trust;
 
 /// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
 /// came, and leaves the rest to meetings.
@@ -28,6 +27,8 @@ const SHARED_NEWS: usize = 256;
 const SHARED_ORPHANS: usize = 64;
 /// Anyone can make up orphans, so together they get one turn in so many at most.
 const TURNS_PER_ORPHAN: u64 = 8;
+/// The orphans take turns in a tree of their own, below this. Or a team's ordinary repeats would count as its orphans' turns.
+const ORPHANS: Key = Key([0xff; 32]);
 /// How often a timer begins anew after an outage. Or a modem that drops idle connections would keep the radio busy for ever.
 const MAX_RESTARTS: u32 = 4;
 
@@ -149,10 +150,8 @@ impl Broadcast {
     }
 
     fn next_from_store(&mut self) -> Result<Option<Vec<u8>>, Error> {
-        let device = self.device.clone();
-        let trust = device.trust()?;
-        let view = trust.view().clone();
-        self.read_news(&trust, &[])?;
+        let view = self.device.trust()?.view().clone();
+        self.read_news(&view, &[])?;
         for news in [&mut self.news, &mut self.orphans] {
             news.trim(|key| self.timers.get(key).map_or(Sending::NotYet, Timer::sending));
         }
@@ -174,10 +173,11 @@ impl Broadcast {
             if timer.overheard >= Some(timer.enough_overheard) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
             } else if !timer.is_orphan && !view.is_enrolled(&key)? {
-                match place_of_orphan(&trust, &key)?.filter(|_| !timer.was_orphan) {
+                match place_of_orphan(&view, &key)?.filter(|_| !timer.was_orphan) {
                     Some(place) => {
-                        self.orphans.places.insert(0, place.clone());
-                        (timer.first_subtree, timer.is_orphan, timer.was_orphan) = (place, true, true);
+                        timer.first_subtree = among_orphans(&place);
+                        (timer.is_orphan, timer.was_orphan) = (true, true);
+                        self.orphans.places.insert(0, place);
                     }
                     None => (timer.due, timer.awaits_enrollment) = (None, true),
                 }
@@ -218,7 +218,7 @@ impl Broadcast {
         let trust = device.trust()?;
         let view = trust.view();
         let recent = view.recently_revoked()?;
-        self.read_news(&trust, &recent)?;
+        self.read_news(view, &recent)?;
         // Most of these were sent long ago.
         self.orphans.trim(|_| Sending::Repeating);
         let mut placed = Vec::new();
@@ -235,12 +235,11 @@ impl Broadcast {
     }
 
     /// The keys that are `listed` need no place in the news.
-    fn read_news(&mut self, trust: &Trust, listed: &[Key]) -> Result<(), Error> {
-        let view = trust.view();
+    fn read_news(&mut self, view: &View, listed: &[Key]) -> Result<(), Error> {
         let place = |key: &Key| if listed.contains(key) { Ok(None) } else { view.first_subtree(key) };
         self.news.read(view.latest_member_revocations()?, place)?;
-        // A key may have been enrolled since, or its signer may have fallen.
-        let place = |key: &Key| place_of_orphan(trust, key);
+        // A key may have been enrolled since.
+        let place = |key: &Key| place_of_orphan(view, key);
         self.orphans.places = self.orphans.keys().map(|key| place(&key)).flatten_ok().try_collect()?;
         Ok(self.orphans.read(view.latest_revocations()?, place)?)
     }
@@ -249,7 +248,8 @@ impl Broadcast {
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
-            let of_orphan = self.orphans.places.iter().find(|place| place.last() == Some(key)).cloned();
+            let of_orphan =
+                self.orphans.places.iter().find(|place| place.last() == Some(key)).map(among_orphans);
             let is_orphan = of_orphan.is_some();
             if self.timers.get(key).is_some_and(|it| it.substitute == substitute && it.is_orphan == is_orphan)
             {
@@ -334,8 +334,7 @@ impl Timer {
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>, Error> {
         if self.unsent.is_empty() {
-            let forms =
-                device.forms_to_repeat(view, key, self.goes_whole(view, key, max_bytes)?, max_bytes)?;
+            let forms = device.forms_to_repeat(view, key, self.goes_whole(view, key)?, max_bytes)?;
             if forms.len() > 1 {
                 self.enough_overheard = ENOUGH_OVERHEARD + 1;
             }
@@ -346,13 +345,12 @@ impl Timer {
     }
 
     /// An orphan, or a key that is known to have several enrollments, goes whole the first time, which is never left out.
-    fn goes_whole(&self, view: &View, key: &Key, max_bytes: usize) -> Result<bool, Error> {
+    fn goes_whole(&self, view: &View, key: &Key) -> Result<bool, Error> {
         Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
         } else if self.times == 0 && WHOLE_AFTER_DOUBLINGS.iter().all(|whole| *whole < self.doublings) {
-            // A start has begun this timer beyond those repeats. In pieces, all that is old would take four times as long.
-            view.revocation(key)?
-                .is_some_and(|it| packing::whole(&it).bytes.len() <= sealing::room_in(max_bytes))
+            // A start has begun this timer beyond those repeats.
+            true
         } else {
             WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
         })
@@ -371,6 +369,10 @@ impl Timer {
         self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));
         self.overheard = Some(0);
     }
+}
+
+fn among_orphans(place: &Subtree) -> Subtree {
+    [ORPHANS].iter().chain(place.iter()).copied().collect()
 }
 
 /// A number of turns in the second half of the interval.

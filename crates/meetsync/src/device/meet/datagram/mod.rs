@@ -1,8 +1,8 @@
 //! Sends revocations without a connection: each in one datagram, for any radio that can broadcast a hundred
 //! bytes.
 //!
-//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted, or is cut
-//! off and its signer trusted. It is not a meeting, and makes no agreement.
+//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted or cut
+//! off. It is not a meeting, and makes no agreement.
 
 mod broadcast;
 mod news;
@@ -20,7 +20,7 @@ use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Fact, Key};
 use crate::ingest::{Obstacle, Refusal};
 use crate::store::{self, Subtree, View};
-use crate::trust::{Standing, Trust};
+use crate::trust::Standing;
 
 pub use broadcast::Broadcast;
 use packing::{PackedRevocation, UnpackOutcome};
@@ -42,7 +42,7 @@ pub enum Heard {
         /// The key that it revokes.
         key: Key,
     },
-    /// It names an enrollment that is not held, or neither its key nor its signer is trusted here. It changed nothing.
+    /// It names an enrollment that is not held, or its key is neither trusted nor cut off here. It changed nothing.
     UnknownKey,
     /// A holder of the members' secret made it, but it is no valid revocation. It changed nothing.
     Invalid,
@@ -78,18 +78,20 @@ pub(in crate::device) fn unpack_kept(view: &View, bytes: &[u8]) -> store::Result
 impl Device {
     /// The revocation of `key` as a datagram: 106 bytes, or 171 with a cosigner. Every call gives other bytes.
     /// It is `None` if that needs more than `max_bytes`, or if the device lacks the members' secret.
+    /// If the key has several enrollments, it is the whole revocation wherever that fits, since a hearer may know only one.
     ///
     /// To let the library choose what to send and when, use [`Device::broadcast`].
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
-        let best = self.best_form(self.trust()?.view(), key, max_bytes)?;
-        if best.len() <= sealing::room_in(max_bytes) { self.seal_datagram(&best) } else { Ok(None) }
+        let view = self.trust()?.view().clone();
+        let forms = self.forms_to_repeat(&view, key, view.has_more_enrollments_than(key, 1)?, max_bytes)?;
+        let single = forms.into_iter().find_map(|pieces| pieces.into_iter().exactly_one().ok());
+        single.map_or(Ok(None), |bytes| self.seal_datagram(&bytes))
     }
 
     /// The places of the orphans among the latest revocations, of which it reads more than a QR code holds.
-    pub(crate) fn latest_orphans(trust: &Trust) -> store::Result<Vec<Subtree>> {
-        let keys =
-            trust.view().latest_revocations()?.take(16).filter_map_ok(|record| record.fact.revoked_key());
-        keys.map(|key| news::place_of_orphan(trust, &key?)).flatten_ok().collect()
+    pub(crate) fn latest_orphans(view: &View) -> store::Result<Vec<Subtree>> {
+        let keys = view.latest_revocations()?.take(16).filter_map_ok(|record| record.fact.revoked_key());
+        keys.map(|key| news::place_of_orphan(view, &key?)).flatten_ok().collect()
     }
 
     /// The best that fits one datagram, if any does.
@@ -161,10 +163,8 @@ impl Device {
         };
         let heard = match trust.revocation(&key)? {
             None if trust.looks_trusted(&key)? => self.hear_first(key, revocation.clone())?,
-            None if trust.standing(&key)? == Standing::CutOff
-                && trust.looks_trusted(&revocation.author())? =>
-            {
-                self.hear_orphan(key, &revocation)?
+            None if trust.standing(&key)? == Standing::CutOff => {
+                self.hear_orphan(key, &revocation, trust.looks_trusted(&revocation.author())?)?
             }
             None => Heard::UnknownKey,
             Some(stored) => {
@@ -193,14 +193,19 @@ impl Device {
         }
     }
 
-    /// A second sponsor can bring a cut-off key back, as in a handover.
-    fn hear_orphan(&self, key: Key, revocation: &Fact) -> Result<Heard, Error> {
-        let taken = self.0.ledger.take_orphans(std::slice::from_ref(revocation), &|| {})?;
-        match taken.new {
+    /// A second sponsor can bring a cut-off key back, as in a handover. A signer that is not trusted may be a revoked thief,
+    /// and gets only the room that it would have by calling.
+    fn hear_orphan(&self, key: Key, revocation: &Fact, is_signer_trusted: bool) -> Result<Heard, Error> {
+        let (ledger, facts) = (&self.0.ledger, std::slice::from_ref(revocation));
+        let taken = match is_signer_trusted {
+            true => ledger.take_orphans(facts, &|| {})?,
+            false => ledger.take_revocations_of_cut_off(facts, &|| {})?,
+        };
+        match self.trust()?.revocation(&key)? {
             _ if taken.is_disk_full => Err(Error::Disk(DiskError::Full)),
-            1.. => Ok(Heard::Revoked { key }),
-            0 if self.trust()?.is_revoked(&key)? => Ok(Heard::AlreadyRevoked { key }),
-            0 => Ok(Heard::Invalid),
+            Some(stored) if stored == *revocation => Ok(Heard::Revoked { key }),
+            Some(_) => Ok(Heard::AlreadyRevoked { key }),
+            None => Ok(Heard::Invalid),
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use crate::fact::{Key, Proof, Role};
-use crate::store::{Record, Result, Subtree, in_fair_order};
-use crate::trust::Trust;
+use crate::ingest::is_orphan_to_offer;
+use crate::store::{Record, Result, Subtree, View, in_fair_order};
 
 /// If more revocations than this come within one turn, the earlier ones have only their places in the store's list.
 const MAX_READ: usize = 1024;
@@ -72,20 +72,30 @@ impl News {
     }
 }
 
-/// The place of a revoked key that has no live enrollment here, though a hearer may hold one. It lies below the signer.
-/// There is none for a subkey, or if the signer has fallen, so a thief's junk ends with the thief.
-pub fn place_of_orphan(trust: &Trust, key: &Key) -> Result<Option<Subtree>> {
-    let view = trust.view();
+/// The place of a revoked admin or device that has no live enrollment here, though a hearer may hold one. It lies below the
+/// key's first sponsor, or else below the signer.
+///
+/// It has one whoever signed, since a fallen admin's honest revocations cannot be told from her thief's. What a refused
+/// thief has planted has none, just as no meeting offers it.
+pub fn place_of_orphan(view: &View, key: &Key) -> Result<Option<Subtree>> {
     let is_subkey = view.has_more_enrollments_than(key, 0)? && !view.may_be_member(key)?;
-    if is_subkey || view.is_enrolled(key)? {
+    if is_subkey || !is_orphan_to_offer(view, key)? {
         return Ok(None);
+    }
+    if let Some(place) = view.first_subtree(key)? {
+        return Ok(Some(place));
     }
     let Some(fact) = view.revocation(key)? else { return Ok(None) };
     let Some(above) = view.first_subtree(&fact.author())? else {
         return Ok(Some(Subtree::from_iter([STRANGERS, *key])));
     };
     let is_by_sponsor = fact.as_revocation().is_some_and(|it| matches!(it.proof, Proof::Sponsor { .. }));
-    // A device sponsors only subkeys.
-    let grant = trust.member_grant(&fact.author())?.filter(|it| !(is_by_sponsor && it.role == Role::Device));
-    Ok(grant.map(|_| above.child(*key)))
+    let highest = view.enrollments(&fact.author())?.next().transpose()?;
+    let may_be_of_member = match highest.map(|link| link.enrollment().role) {
+        Some(Role::Subkey) => false,
+        // A device sponsors only subkeys.
+        Some(Role::Device) => !is_by_sponsor,
+        Some(Role::Admin) | None => true,
+    };
+    Ok(may_be_of_member.then(|| above.child(*key)))
 }
