@@ -10,11 +10,17 @@ from .verdicts import Verdicts
 KIND = 12
 SALT_BYTES = 32
 NAME_BYTES = 4
+NAMES_PER_VOUCHER = 4
 MOST_AHEAD_SECONDS = 3600
 
 
 def name(salt: bytes, key: bytes) -> bytes:
     return bytes(blake3(key, key=salt).digest(NAME_BYTES))
+
+
+def voucher(salt: bytes, chain: Iterable[bytes]) -> set[bytes]:
+    digest = bytes(blake3(b"".join(chain) + b"\x01", key=salt).digest(NAMES_PER_VOUCHER * NAME_BYTES))
+    return {digest[at : at + NAME_BYTES] for at in range(0, len(digest), NAME_BYTES)}
 
 
 def bulletin(salt: bytes, listed: Iterable[bytes]) -> Unknown:
@@ -51,5 +57,5 @@ class Bulletins:
         for above in range(len(chain)):
             if found := self.newest.get(tuple(chain[: above + 1])):
                 date, salt, names = found
-                if names.isdisjoint(name(salt, key) for key in chain[above:]):
+                if names.isdisjoint(name(salt, key) for key in chain[above:]) or voucher(salt, chain) <= names:
                     yield date

@@ -79,7 +79,7 @@ pub struct LatestBulletin {
     pub id: FactId,
     /// By its signer's clock.
     pub date: u32,
-    /// How many keys it lists.
+    /// How many keys it lists, and four more for each member of a crowded team that it vouches for.
     pub listed: u64,
 }
 

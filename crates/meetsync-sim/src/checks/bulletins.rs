@@ -42,8 +42,18 @@ impl<'a> Read<'a> {
         self.names.iter().any(|name| blake3::keyed_hash(self.salt, &key.0).as_bytes().starts_with(name))
     }
 
+    fn vouches_for(&self, chain: &[Key]) -> bool {
+        let bytes = Vec::from_iter(chain.iter().flat_map(|key| key.0).chain([1]));
+        blake3::keyed_hash(self.salt, &bytes).as_bytes()[..16]
+            .as_chunks()
+            .0
+            .iter()
+            .all(|it| self.names.contains(it))
+    }
+
     fn clears(&self, chain: &[Key]) -> bool {
-        chain.starts_with(&self.chain) && !chain[self.chain.len() - 1..].iter().any(|key| self.lists(key))
+        chain.starts_with(&self.chain)
+            && (!chain[self.chain.len() - 1..].iter().any(|key| self.lists(key)) || self.vouches_for(chain))
     }
 }
 

@@ -1,6 +1,9 @@
 //! The fact by which a root or a coordinator says which keys below it were revoked at its date, as far as it knew.
 //!
 //! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+//!
+//! Where a subtree has too many revoked keys, its top is listed in their place, and the chains of its other members get
+//! **vouchers**. A voucher is a few more names in the same list. So a release that knows none clears nobody there.
 
 use itertools::Itertools;
 
@@ -25,16 +28,30 @@ impl Bulletin {
     /// One that is further ahead of the clock waits for its day, or a signer's wrong clock would clear a thief for years.
     pub const MOST_AHEAD_SECONDS: Date = 3600;
 
+    /// A revoked admin can make any number of chains. One that has all its names in a full list takes her 2^80 tries.
+    pub const NAMES_PER_VOUCHER: usize = 4;
+
     pub fn new(salt: Salt, listed: impl IntoIterator<Item = Key>) -> Self {
         Self { salt, names: listed.into_iter().map(|key| name(&salt, &key)).sorted().dedup().collect() }
     }
 
-    /// Whether it withholds its word from `key`, and so from all below that.
+    /// Adds a voucher for each of the `chains`, which lead from a root to a member.
+    pub fn vouching_for<'a>(self, chains: impl IntoIterator<Item = &'a [Key]>) -> Self {
+        let vouchers = chains.into_iter().flat_map(|chain| voucher(&self.salt, chain));
+        Self { names: vouchers.chain(self.names).sorted().dedup().collect(), salt: self.salt }
+    }
+
+    /// Whether it clears the last key of exactly this `chain`, whatever it lists.
+    pub fn vouches_for<'a>(&self, chain: impl IntoIterator<Item = &'a Key>) -> bool {
+        voucher(&self.salt, chain).iter().all(|name| self.names.binary_search(name).is_ok())
+    }
+
+    /// Whether it withholds its word from `key`, and so from all below that have no voucher.
     pub fn lists(&self, key: &Key) -> bool {
         !self.names.is_empty() && self.names.binary_search(&name(&self.salt, key)).is_ok()
     }
 
-    /// How many keys it lists.
+    /// How many names it has: one for each key that it lists, and those of its vouchers.
     pub fn count(&self) -> usize {
         self.names.len()
     }
@@ -56,4 +73,12 @@ impl Bulletin {
 fn name(salt: &Salt, key: &Key) -> u32 {
     let name: Name = blake3::keyed_hash(salt, &key.0).as_bytes().as_chunks().0[0];
     u32::from_be_bytes(name)
+}
+
+fn voucher<'a>(salt: &Salt, chain: impl IntoIterator<Item = &'a Key>) -> [u32; Bulletin::NAMES_PER_VOUCHER] {
+    let mut hasher = blake3::Hasher::new_keyed(salt);
+    chain.into_iter().for_each(|key| _ = hasher.update(&key.0));
+    // Without this byte, a root's voucher would begin with the name that lists it.
+    let hash = hasher.update(&[1]).finalize();
+    std::array::from_fn(|place| u32::from_be_bytes(hash.as_bytes().as_chunks().0[place]))
 }

@@ -3,11 +3,12 @@
 //! A witness only shows that two devices know the same, and both may have been cut off for weeks. A bulletin shows
 //! when somebody above the key last knew of nothing against it.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use super::{Answer, AnswerContext, NoAnswer, Staleness};
-use crate::fact::{Date, Fact, Key};
-use crate::store::Subtree;
+use crate::fact::{Date, Fact, Key, Role};
+use crate::store::{BulletinContents, Subtree, in_fair_order};
 use crate::trust::Grant;
 
 /// The orphans get one place in so many of a bulletin's, since any thief can make them.
@@ -57,8 +58,8 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The keys that a bulletin under the chain `signer` must list. `None` while the device may lack some.
-    pub fn keys_to_list(&self, signer: &Subtree) -> Result<Option<Vec<Key>>, NoAnswer> {
+    /// The keys that a bulletin under the chain `signer` must list, and the chains that it may vouch for. `None` while the device may lack some.
+    pub fn listing(&self, signer: &Subtree) -> Result<Option<BulletinContents>, NoAnswer> {
         let view = self.trust.view();
         if self.has_lost_past || self.is_only_briefed || !self.doubted.is_empty() || !view.has_all_marks() {
             return Ok(None);
@@ -78,18 +79,36 @@ impl AnswerContext<'_> {
         // An orphan's key may have a live enrollment below `signer` that only others hold.
         let room = view.caps().bulletin_keys;
         let orphans = self.ledger.orphans_to_carry(ORPHAN_BYTES)?;
-        let mut keys =
-            Vec::from_iter(orphans.iter().filter_map(Fact::revoked_key).take(room / ORPHANS_SHARE));
+        let keys = Vec::from_iter(orphans.iter().filter_map(Fact::revoked_key).take(room / ORPHANS_SHARE));
+        let further = self.orphans_of_live_admins(signer)?;
         // One that has been enrolled meanwhile is among the marks of a later view.
         let view = self.ledger.store().view()?;
         if !view.has_all_marks() {
             return Ok(None);
         }
-        keys.extend(view.revoked_members_below(signer, room - keys.len())?);
-        keys.extend(
-            unsure.iter().filter(|subtree| signer.holds(subtree)).filter_map(|subtree| subtree.last()),
-        );
-        Ok(Some(keys))
+        let mut listing = view.revoked_members_below(signer, room - keys.len())?;
+        let unsure = unsure.iter().filter(|subtree| signer.holds(subtree));
+        let unsure = Vec::from_iter(unsure.filter_map(|subtree| subtree.last().copied()));
+        listing.vouched.retain(|chain| !chain.iter().any(|key| unsure.contains(key)));
+        let (left, first) =
+            (room.saturating_sub(keys.len() + listing.names()), HashSet::<_>::from_iter(&keys));
+        listing.keys.extend(further.into_iter().filter(|key| !first.contains(key)).take(left));
+        listing.keys.extend(keys.into_iter().chain(unsure));
+        Ok(Some(listing))
+    }
+
+    /// The orphans whose revocations a trusted admin has signed, at, above or below the chain `signer`, shared out down
+    /// the tree. Her thief could make this bulletin as long by revoking keys that she has enrolled, and only until her fall.
+    fn orphans_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
+        let mut placed = Vec::new();
+        for (author, keys) in self.ledger.orphans_by_signer()? {
+            let grants = self.trust.live_grants(&author)?;
+            let mut chains = grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree);
+            if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain)) {
+                placed.extend(keys.into_iter().map(|key| (chain.clone(), key)));
+            }
+        }
+        Ok(in_fair_order(placed, 1, |(chain, _)| (chain, 1)).into_iter().map(|(_, key)| key).collect())
     }
 
     /// The chains of the suspects below `signer` that have no second word. `None` while it waits for another witness, since a

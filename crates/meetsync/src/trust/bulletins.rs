@@ -87,7 +87,8 @@ impl Trust<'_> {
             bulletins.sort_by_key(|(_, signed)| Reverse(signed.clearance.date));
             for (above, signed) in bulletins {
                 if latest.is_none_or(|latest| latest.date < signed.clearance.date)
-                    && !keys().skip(above).any(|key| signed.bulletin.lists(key))
+                    && (!keys().skip(above).any(|key| signed.bulletin.lists(key))
+                        || signed.bulletin.vouches_for(keys()))
                 {
                     latest = Some(signed.clearance);
                 }

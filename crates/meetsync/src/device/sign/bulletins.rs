@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::device::{Device, Error};
 use crate::fact::{Author, Bulletin, Date, Fact, Key};
 use crate::freshness::AnswerContext;
-use crate::store::Subtree;
+use crate::store::{BulletinContents, Subtree};
 use crate::trust::{Grant, Trust};
 
 /// A key store may ask a person each time, so a failure is not tried again at every change.
@@ -69,12 +69,14 @@ impl Device {
                 }
                 Some(_) => continue,
             };
-            if let Some(keys) = context.keys_to_list(&chain)? {
+            if let Some(BulletinContents { keys, vouched }) = context.listing(&chain)? {
                 let suspects = context.suspects.iter().filter(|key| recent.is_none() && keys.contains(key));
                 now_listed.insert(chain, suspects.copied().collect());
                 let author =
                     Author { signer: &*self.0.identity.signer, network: self.network(), via: grant.id };
-                signed.push(author.sign(date, Bulletin::new(self.seed()?, keys).body())?);
+                let bulletin =
+                    Bulletin::new(self.seed()?, keys).vouching_for(vouched.iter().map(|it| &it[..]));
+                signed.push(author.sign(date, bulletin.body())?);
             }
         }
         if !signed.is_empty() {
@@ -99,7 +101,7 @@ fn are_cleared(context: &AnswerContext, chain: &Subtree, listed: &ListedSuspects
     for key in listed.get(chain).into_iter().flatten() {
         if context.trust.looks_trusted(key)? {
             return Ok(context.suspects_to_list(chain)?.is_some_and(|left| left.is_empty())
-                && context.keys_to_list(chain)?.is_some_and(|keys| !keys.contains(key)));
+                && context.listing(chain)?.is_some_and(|listing| !listing.keys.contains(key)));
         }
     }
     Ok(false)

@@ -2,6 +2,7 @@
 //!
 //! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
 //! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
+//! One signer has a small part of its subtree's room. A root or a coordinator has half, since she revokes for many teams.
 //!
 //! To a partial store every revoked subkey of another scope is such an orphan, and a whole bundle brings them all. So it
 //! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
@@ -38,6 +39,7 @@ struct Signer {
     key: Key,
     first_subtree: Subtree,
     known_since: Position,
+    is_root_or_coordinator: bool,
     /// It holds for these parts of the log, and the main one for all others.
     lane: Lane,
     was_live: Vec<Range<Position>>,
@@ -114,12 +116,18 @@ impl<'a> Room<'a> {
         let has_room = |depth| {
             self.by_subtree.get(&(lane, subtree.up_to(depth))).is_none_or(|used| *used < self.most_at(depth))
         };
-        let fits = self.by_signer.get(&(lane, signer.key)).is_none_or(|used| *used < caps.orphans_per_signer)
+        let fits = self.by_signer.get(&(lane, signer.key)).is_none_or(|used| *used < self.most_by(&signer))
             && (1..=subtree.len()).all(has_room);
         if fits {
             self.charge(&signer, now);
         }
         Ok(fits)
+    }
+
+    fn most_by(&self, signer: &Signer) -> usize {
+        let usual = self.view.caps().orphans_per_signer;
+        let has_half = signer.is_root_or_coordinator && !self.is_for_quiet;
+        if has_half { usual.max(self.most_at(signer.first_subtree.len()) / 2) } else { usual }
     }
 
     fn most_at(&self, depth: usize) -> usize {
@@ -152,7 +160,8 @@ impl<'a> Room<'a> {
     /// further up, or one thief's flood would fill its region's room.
     fn charge(&mut self, signer: &Signer, at: Position) -> bool {
         let (lane, subtree) = (signer.lane_at(at), &signer.first_subtree);
-        take_one(self.by_signer.entry((lane, signer.key)).or_default(), self.view.caps().orphans_per_signer)
+        let most = self.most_by(signer);
+        take_one(self.by_signer.entry((lane, signer.key)).or_default(), most)
             && (1..=subtree.len()).rev().all(|depth| {
                 let most = self.most_at(depth);
                 take_one(self.by_subtree.entry((lane, subtree.up_to(depth))).or_default(), most)
@@ -195,6 +204,7 @@ impl Signer {
             key,
             first_subtree,
             known_since,
+            is_root_or_coordinator: true,
             lane: Lane::Main,
             was_live: Vec::new(),
         };
@@ -203,9 +213,10 @@ impl Signer {
         }
         let Some(first) = view.first_enrollment(&key)? else { return Ok(None) };
         let (mut signer, role) = (in_main(first.subtree(), first.at), first.enrollment().role);
+        signer.is_root_or_coordinator = role == Role::Admin && first.chain.len() == 1;
         if view.keep().is_some_and(|keep| !keep.holds(&first.enrollment().scope)) {
             signer.lane = match role {
-                Role::Admin if first.chain.len() == 1 => Lane::Main,
+                Role::Admin if signer.is_root_or_coordinator => Lane::Main,
                 Role::Admin => Lane::TeamAdmins,
                 Role::Device | Role::Subkey => Lane::Devices,
             };

@@ -173,7 +173,6 @@ fn control_fewer_than_a_signers_share_do() {
 }
 
 #[test]
-#[should_panic(expected = "it stays behind")] // Known issue: bug 3100.
 fn so_do_those_of_a_coordinator_who_has_not_fallen() {
     let net = Network::new();
     let (coordinator, depot) = (&net.coordinators[1], net.device(&net.root, &[]));
@@ -183,6 +182,21 @@ fn so_do_those_of_a_coordinator_who_has_not_fallen() {
     give(&depot, &[tablet.enrollment(), net.revoke(coordinator, &tablet), net.depose(1)]);
     reconcile([&phone, &depot]);
     assert!(is_revoked(&phone, &tablet), "it stays behind");
+}
+
+#[test]
+fn a_stolen_coordinator_fills_only_half_of_her_regions_room() {
+    let net = Network::new();
+    let (thief, admin) = (&net.coordinators[1], &net.teams[1][0]);
+    // A region has room for 1,024.
+    let small = Settings { caps: Caps { orphans_in_network: 4096, ..settings().caps }, ..settings() };
+    let (carrier, peer) = (net.device(&net.root, &[]), net.device_with(&net.teams[0][1], &[], small));
+    for (revoker, made, taken) in [(thief, 600, 512), (admin, 10, 10)] {
+        let revoked = replaced(&net, revoker, made, 0).1;
+        give(&carrier, &revoked);
+        (0..3).for_each(|_| _ = reconcile([&peer, &carrier]));
+        assert_eq!(count_held(&peer, &revoked), taken);
+    }
 }
 
 #[test]

@@ -193,7 +193,7 @@ fn one_that_is_dated_ahead_waits_for_its_day_and_holds_up_no_other() {
 }
 
 #[test]
-fn a_thief_who_overflows_the_list_takes_the_date_only_from_her_own_team() {
+fn a_thief_who_overflows_the_list_takes_the_date_only_from_those_of_her_team_that_get_no_voucher() {
     let net = Network::new();
     let (flooded, honest) = (&net.teams[0], &net.teams[3]);
     let mut small = settings();
@@ -208,11 +208,11 @@ fn a_thief_who_overflows_the_list_takes_the_date_only_from_her_own_team() {
         );
         give(&signing, &Vec::from_iter(honest[1..4].iter().map(|it| net.revoke(&honest[0], it))));
         let signed = signing.sign_bulletins().unwrap();
-        assert_eq!(Bulletin::parse(signed[0].body()).unwrap().count(), 4);
+        assert_eq!(Bulletin::parse(signed[0].body()).unwrap().count(), 4 + Bulletin::NAMES_PER_VOUCHER);
         give(&asked, &signed);
         let have_dates =
             |team: &[Member]| Vec::from_iter(team.iter().map(|it| date_of(&asked, it).is_some()));
-        assert_eq!(have_dates(flooded), [false; 6]);
+        assert_eq!(have_dates(flooded), [true, false, false, false, false, false]);
         assert_eq!(have_dates(honest), [true, false, false, false, true, true]);
     }
 }
@@ -289,7 +289,104 @@ fn a_bulletin_lists_a_revoked_key_whose_live_enrollment_only_others_hold() {
 }
 
 #[test]
-#[should_panic(expected = "one is cleared")] // Known issue: bug 4260.
 fn also_among_more_orphans_than_it_lists() {
     assert_orphans_are_listed(300);
+}
+
+#[test]
+#[should_panic(expected = "one is cleared")] // Known issue: bug 4260.
+fn also_if_their_signer_has_fallen() {
+    let net = Network::new();
+    let (leaver, successor) = (&net.teams[0][0], &net.teams[3][0]);
+    let stolen = Vec::from_iter((0..300).map(|_| net.enroll(leaver, Role::Device)));
+    let (root, depot) = (device(&net, &net.root), device(&net, &net.teams[20][4]));
+    give(&root, &Vec::from_iter(stolen.iter().map(|one| net.revoke(leaver, one)).chain([net.depose(0)])));
+    let handed_over = Vec::from_iter(stolen.iter().map(|one| net.enroll_again(successor, one, Role::Device)));
+    let depot = told(&net, depot, &enrollments_of(&handed_over), &signed_by(&net, &root));
+    assert!(handed_over.iter().all(|one| date_of(&depot, one).is_none()), "one is cleared");
+}
+
+fn enrollments_of(members: &[Member]) -> Vec<Fact> {
+    members.iter().map(Member::enrollment).collect()
+}
+
+/// Has `admin` enroll and revoke so many devices, and returns those.
+fn revoke_many(net: &Network, signer: &Device, admin: &Member, count: usize) -> Vec<Member> {
+    let members = Vec::from_iter((0..count).map(|_| net.enroll(admin, Role::Device)));
+    give(signer, &Vec::from_iter(members.iter().flat_map(|it| [it.enrollment(), net.revoke(admin, it)])));
+    members
+}
+
+fn signed_by(net: &Network, signer: &Device) -> Fact {
+    meetsync_testkit::network::maintain(signer);
+    net.meet(signer, &device(net, &net.teams[23][5]), 3600.0).assert_both(Outcome::Complete);
+    signer.sign_bulletins().unwrap().remove(0)
+}
+
+/// The `depot`, fresh, with `facts` and a bulletin, and no word of any revocation.
+fn told(net: &Network, depot: Device, facts: &[Fact], bulletin: &Fact) -> Device {
+    give(&depot, &[facts, std::slice::from_ref(bulletin)].concat());
+    net.meet(&depot, &device(net, &net.teams[23][5]), 3600.0).assert_both(Outcome::Complete);
+    depot
+}
+
+/// Release 0.2.0 and its successor know no vouchers.
+fn is_cleared_without_vouchers(bulletin: &Fact, member: &Member) -> bool {
+    let read = Bulletin::parse(bulletin.body()).unwrap();
+    !member.chain.iter().filter_map(Fact::subject).any(|key| read.lists(&key))
+}
+
+#[test]
+fn an_admin_with_more_revocations_than_a_bulletin_lists_keeps_the_dates_of_her_members() {
+    let net = Network::new();
+    let (team, coordinator) = (&net.teams[0], device(&net, &net.coordinators[0]));
+    let left = revoke_many(&net, &coordinator, &team[0], 4200);
+    let signed = signed_by(&net, &coordinator);
+    assert!(signed.bytes().len() < 1000);
+
+    // Her thief may enroll a revoked key again, in any role.
+    let again = [
+        net.enroll_again(&team[0], &left[0], Role::Admin),
+        net.enroll_again(&team[1], &left[1], Role::Subkey),
+    ];
+    let depot = device(&net, &net.teams[20][4]);
+    let depot = told(&net, depot, &[enrollments_of(&left), enrollments_of(&again)].concat(), &signed);
+    for honest in team.iter().chain(&net.teams[3]) {
+        assert!(depot.with_news_within(hours(72)).is_trusted(&honest.key()).unwrap());
+    }
+    assert!(
+        left.iter().all(|one| date_of(&depot, one).is_none() && !is_cleared_without_vouchers(&signed, one))
+    );
+}
+
+#[test]
+fn a_thiefs_puppets_take_no_voucher_of_another_crowded_team() {
+    let net = Network::new();
+    let mut small = settings();
+    small.caps.bulletin_keys = 64;
+    let (honest, thief) = (&net.teams[0], &net.teams[3][0]);
+    for revoked_by_thief in [50, 200] {
+        let coordinator = device_with(&net, &net.coordinators[0], START, small.clone());
+        revoke_many(&net, &coordinator, &honest[0], 40);
+        revoke_many(&net, &coordinator, thief, revoked_by_thief);
+        give(&coordinator, &Vec::from_iter((0..200).map(|_| net.enroll(thief, Role::Device).enrollment())));
+        let signed = signed_by(&net, &coordinator);
+        assert!(Bulletin::parse(signed.body()).unwrap().count() <= 64);
+        let depot = told(&net, device(&net, &net.teams[20][4]), &[], &signed);
+        assert!(honest.iter().all(|member| date_of(&depot, member).is_some()));
+    }
+}
+
+#[test]
+fn neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin() {
+    for (team, falls) in [(0, true), (1, false)] {
+        let net = Network::new();
+        let (thief, coordinator) = (&net.teams[team][0], device(&net, &net.coordinators[0]));
+        give(
+            &coordinator,
+            &Vec::from_iter((0..1000).map(|_| net.revoke(thief, &net.enroll(thief, Role::Device)))),
+        );
+        give(&coordinator, &Vec::from_iter(falls.then(|| net.depose(team))));
+        assert!(Bulletin::parse(signed_by(&net, &coordinator).body()).unwrap().count() <= 257);
+    }
 }

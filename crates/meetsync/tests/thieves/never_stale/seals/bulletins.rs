@@ -76,3 +76,27 @@ fn control_a_listed_suspect_is_cleared_once_it_has_its_second_word() {
 fn a_listed_suspect_is_cleared_also_after_a_restart() {
     assert!(signs_again(true), "it stays listed");
 }
+
+#[test]
+fn a_suspect_in_a_crowded_team_gets_no_voucher() {
+    let net = Network::new();
+    let (admin, honest) = (&net.teams[3][0], &net.teams[3][1]);
+    let tablet = net.enroll(admin, Role::Device);
+    let mut home = Home::of(&net, &net.coordinators[0]);
+    (home.settings.allowances.team_bytes, home.settings.caps.bulletin_keys) = (60_000, 40);
+    let left = (0..50).map(|_| net.enroll(admin, Role::Device));
+    let history = Vec::from_iter(left.flat_map(|it| [it.enrollment(), net.revoke(admin, &it)]));
+    let first = home.first_start();
+    give(&first, &[&tablet.chain[..], &history].concat());
+    drop(first);
+    home.faults.lock().boots += 1;
+    let coordinator = home.start();
+    net.meet(&coordinator, &net.device(&tablet, &tablet.chain), 30.0);
+    let flood = Vec::from_iter((1..400).map(|version| net.roster(admin, version, &net.teams[3])));
+    for team in [0, 6, 0] {
+        net.meet(&coordinator, &net.device(&net.teams[team][1], &flood), 30.0);
+    }
+    let bulletin = bulletin_of(&coordinator).unwrap();
+    let chain_of = |member: &Member| [&net.root, &net.coordinators[0], admin, member].map(Member::key);
+    assert_eq!([honest, &tablet].map(|it| bulletin.vouches_for(&chain_of(it))), [true, false]);
+}
