@@ -1,8 +1,8 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
-Status: open (wrong yes). A bulletin lists only 256 of the revoked keys that have no live enrollment at its signer, and clears the others.
+Status: limit D. Over 256 revoked keys have no live enrollment at a bulletin's signer, and their revocations were signed by fallen, unknown or distant keys, or by devices, or do not fit the list. The bulletin then clears some, at a depot that holds a live enrollment and lacks the revocation. A revoked thief can make any number of such revocations, and the signer cannot tell hers from honest ones.
 
-**Found by** an independent check of the core. **Partly fixed.**
+**Found by** an independent check of the core.
 
 A root and a coordinator got a new tablet's revocation by QR code, without its enrollment. Their later bulletins cleared it, so a depot with `news_within` went on serving the thief.
 
@@ -10,8 +10,18 @@ A bulletin listed only marks, and a revocation with no live enrollment has none.
 
 Test: `a_bulletin_lists_a_revoked_key_whose_live_enrollment_only_others_hold`. A bulletin grows by up to 1 KB.
 
-**Open** beyond those 256. Listing all would let any thief swell every bulletin to 16 KB, and still end at limit D. The marked test is `also_among_more_orphans_than_it_lists`.
+**Open at first** beyond those 256. Listing all would let any thief swell every bulletin to 16 KB, and still end at limit D. The marked test is `also_among_more_orphans_than_it_lists`.
 
 **The attempt.** [This patch](bug-4260-all-orphans.patch) lists further orphans in all the room that the marks leave, and the marked test then finds no key cleared.
 But a stolen admin who had enrolled and revoked 4,000 devices made another region's bulletin 16,173 bytes long, even after her own revocation. Every whole device stores each bulletin, outside her allowance, which breaks promises 7 and 11. So it was undone.
 Listing the revocation's signer instead does not help: the key's live enrollment may lie below another sponsor.
+
+## The fix for live signers
+
+The room that the marks and the vouchers leave now lists the orphans that a trusted admin has signed, if she is the bulletin's signer or lies above or below it. They are shared down the tree. A revoked thief gets no place, and a live one swells only the bulletins that she could swell by revoking her own devices. A device's revocations are left out, since nearly all are of subkeys, and a partial coordinator holds thousands of those.
+
+`also_among_more_orphans_than_it_lists` has lost its mark. `neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin` guards against the failure of the first attempt.
+
+## What is forced
+
+In one history an admin revokes 300 tablets, hands her team over and is revoked, and the signer never gets those enrollments. In another, her thief revokes 300 made-up keys, or a million. The signer holds facts of the same form in both, and a bulletin is bounded. The marked test is `also_if_their_signer_has_fallen`.

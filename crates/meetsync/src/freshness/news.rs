@@ -104,7 +104,9 @@ impl AnswerContext<'_> {
         for (author, keys) in self.ledger.orphans_by_signer()? {
             let grants = self.trust.live_grants(&author)?;
             let mut chains = grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree);
-            if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain)) {
+            if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain))
+                && self.trust.looks_trusted(&author)?
+            {
                 placed.extend(keys.into_iter().map(|key| (chain.clone(), key)));
             }
         }

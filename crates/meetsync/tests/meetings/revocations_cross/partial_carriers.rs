@@ -194,7 +194,7 @@ fn a_stolen_coordinator_fills_only_half_of_her_regions_room() {
     for (revoker, made, taken) in [(thief, 600, 512), (admin, 10, 10)] {
         let revoked = replaced(&net, revoker, made, 0).1;
         give(&carrier, &revoked);
-        (0..3).for_each(|_| _ = reconcile([&peer, &carrier]));
+        (0..3).for_each(|_| _ = meetsync_testkit::link::meet(&peer, &carrier));
         assert_eq!(count_held(&peer, &revoked), taken);
     }
 }

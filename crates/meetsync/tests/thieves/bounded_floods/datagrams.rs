@@ -380,7 +380,8 @@ fn a_revoked_thief_gets_no_more_passed_on_by_radio_than_by_calling_and_her_repla
 
     sent_in(&mut radio, 1200).iter().for_each(|datagram| _ = neighbour.hear_datagram(datagram).unwrap());
     meetsync_testkit::link::meet(&third, &relay);
+    // Five of the 64 places are kept for her team's own devices.
     for device in [&neighbour, &third] {
-        assert_eq!(puppets.iter().filter(|puppet| is_revoked(device, puppet)).count(), 64);
+        assert_eq!(puppets.iter().filter(|puppet| is_revoked(device, puppet)).count(), 59);
     }
 }

@@ -12,7 +12,7 @@ use super::news::{News, Sending, place_of_orphan};
 use super::pieces::{self, Unfinished};
 use super::{Heard, packing, sealing};
 use crate::device::{Device, Error};
-use crate::fact::Key;
+use crate::fact::{Fact, Key};
 use crate::store::{Subtree, View, in_fair_order};
 
 /// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
@@ -27,8 +27,6 @@ const SHARED_NEWS: usize = 256;
 const SHARED_ORPHANS: usize = 64;
 /// Anyone can make up orphans, so together they get one turn in so many at most.
 const TURNS_PER_ORPHAN: u64 = 8;
-/// The orphans take turns in a tree of their own, below this. Or a team's ordinary repeats would count as its orphans' turns.
-const ORPHANS: Key = Key([0xff; 32]);
 /// How often a timer begins anew after an outage. Or a modem that drops idle connections would keep the radio busy for ever.
 const MAX_RESTARTS: u32 = 4;
 
@@ -51,8 +49,8 @@ pub struct Broadcast {
     orphans: News,
     /// The first turn that may go to one of those.
     turn_of_orphans: u64,
-    /// The last turn that went to each subtree with a timer in it.
-    served: HashMap<Subtree, u64>,
+    served: Served,
+    served_orphans: Served,
     /// While the store cannot be read: how often each of the home's revocations has been sent, and its next turn.
     unjudged: HashMap<Key, (u32, u64)>,
     /// The pieces that are left of the last of those.
@@ -60,6 +58,10 @@ pub struct Broadcast {
     unfinished: Unfinished,
     random: ChaCha20Rng,
 }
+
+/// The last turn that went to each subtree with a timer in it.
+#[derive(Default)]
+struct Served(HashMap<Subtree, u64>);
 
 struct Timer {
     first_subtree: Subtree,
@@ -79,6 +81,8 @@ struct Timer {
     /// How often it has been begun, and the pieces that are left of the last time.
     times: u32,
     unsent: VecDeque<Vec<u8>>,
+    /// A start has begun it beyond the repeats that go whole, and it has not gone whole since.
+    owes_whole: bool,
     /// The last turn that it has had.
     sent_in: Option<u64>,
     restarts: u32,
@@ -95,7 +99,8 @@ impl Device {
             news: News::new(SHARED_NEWS),
             orphans: News::new(SHARED_ORPHANS),
             turn_of_orphans: 0,
-            served: HashMap::new(),
+            served: Served::default(),
+            served_orphans: Served::default(),
             unjudged: HashMap::new(),
             unsent: VecDeque::new(),
             unfinished: Unfinished::default(),
@@ -175,7 +180,7 @@ impl Broadcast {
             } else if !timer.is_orphan && !view.is_enrolled(&key)? {
                 match place_of_orphan(&view, &key)?.filter(|_| !timer.was_orphan) {
                     Some(place) => {
-                        timer.first_subtree = among_orphans(&place);
+                        timer.first_subtree = place.clone();
                         (timer.is_orphan, timer.was_orphan) = (true, true);
                         self.orphans.places.insert(0, place);
                     }
@@ -188,11 +193,9 @@ impl Broadcast {
                 }
                 if timer.is_orphan {
                     self.turn_of_orphans = self.turn + TURNS_PER_ORPHAN;
+                    self.served_orphans.note(&timer.first_subtree, self.turn);
                 }
-                self.served.extend(
-                    (1..=timer.first_subtree.len())
-                        .map(|depth| (timer.first_subtree.up_to(depth), self.turn)),
-                );
+                self.served.note(&timer.first_subtree, self.turn);
                 return self.device.seal_datagram(&bytes);
             } else {
                 timer.due = None;
@@ -248,8 +251,7 @@ impl Broadcast {
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
-            let of_orphan =
-                self.orphans.places.iter().find(|place| place.last() == Some(key)).map(among_orphans);
+            let of_orphan = self.orphans.places.iter().find(|place| place.last() == Some(key)).cloned();
             let is_orphan = of_orphan.is_some();
             if self.timers.get(key).is_some_and(|it| it.substitute == substitute && it.is_orphan == is_orphan)
             {
@@ -275,6 +277,7 @@ impl Broadcast {
                     overheard: None,
                     enough_overheard: ENOUGH_OVERHEARD,
                     times: 0,
+                    owes_whole: WHOLE_AFTER_DOUBLINGS.iter().all(|whole| *whole < doublings),
                     sent_in: None,
                     restarts: 0,
                     unsent: VecDeque::new(),
@@ -290,30 +293,44 @@ impl Broadcast {
             self.timers.retain(|key, _| recent.contains(key));
             let places = self.timers.values().map(|timer| &timer.first_subtree);
             let in_use: HashSet<_> = places.flat_map(|it| (1..=it.len()).map(|depth| &it[..depth])).collect();
-            self.served.retain(|subtree, _| in_use.contains(&subtree[..]));
+            for served in [&mut self.served, &mut self.served_orphans] {
+                served.0.retain(|subtree, _| in_use.contains(&subtree[..]));
+            }
         }
     }
 
-    /// The next key to send. Among those that are due, it descends into the subtree that has waited longest.
-    /// A key goes before all that lie below it, so a thief's flood never delays the thief's own revocation.
+    /// The next key to send. The orphans first take turns among themselves, or a team's ordinary repeats would count
+    /// against its orphans. The first of them then waits for its subtree's turn, as any other key does.
     fn next_due(&self, recent: &[Key]) -> Option<Key> {
         let is_due = |timer: &&Timer| timer.due.is_some_and(|due| due <= self.turn);
-        let mut first_subtrees = recent
-            .iter()
-            .filter_map(|key| self.timers.get(key))
-            .filter(is_due)
-            .filter(|timer| !timer.is_orphan || self.turn_of_orphans <= self.turn)
-            .map(|timer| &timer.first_subtree)
-            .collect_vec();
+        let due = || recent.iter().filter_map(|key| self.timers.get(key)).filter(is_due);
+        let places = |are_orphans| {
+            due().filter(move |timer| timer.is_orphan == are_orphans).map(|timer| &timer.first_subtree)
+        };
+        let may_be_orphan = self.turn_of_orphans <= self.turn;
+        let orphan = may_be_orphan.then(|| self.served_orphans.first_in_turn(places(true))).flatten();
+        self.served.first_in_turn(places(false).chain(&orphan))?.last().copied()
+    }
+}
+
+impl Served {
+    /// It descends into the subtree that has waited longest. A key goes before all that lie below it, so a thief's flood
+    /// never delays the thief's own revocation.
+    fn first_in_turn<'a>(&self, places: impl Iterator<Item = &'a Subtree>) -> Option<Subtree> {
+        let mut places = places.collect_vec();
         for depth in 1.. {
-            let children = first_subtrees.iter().map(|first_subtree| first_subtree.up_to(depth));
-            let child = children.min_by_key(|child| self.served.get(child))?;
-            if first_subtrees.contains(&&child) {
-                return child.last().copied();
+            let child =
+                places.iter().map(|place| place.up_to(depth)).min_by_key(|child| self.0.get(child))?;
+            if places.contains(&&child) {
+                return Some(child);
             }
-            first_subtrees.retain(|first_subtree| child.holds(first_subtree));
+            places.retain(|place| child.holds(place));
         }
         None
+    }
+
+    fn note(&mut self, place: &Subtree, turn: u64) {
+        self.0.extend((1..=place.len()).map(|depth| (place.up_to(depth), turn)));
     }
 }
 
@@ -334,7 +351,13 @@ impl Timer {
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>, Error> {
         if self.unsent.is_empty() {
-            let forms = device.forms_to_repeat(view, key, self.goes_whole(view, key)?, max_bytes)?;
+            let goes_whole = self.goes_whole(view, key, max_bytes)?;
+            let mut forms = device.forms_to_repeat(view, key, goes_whole, max_bytes)?;
+            if self.doublings > DOUBLINGS {
+                // The short form has had all its repeats.
+                forms = Vec::from_iter(forms.pop());
+            }
+            self.owes_whole &= !goes_whole;
             if forms.len() > 1 {
                 self.enough_overheard = ENOUGH_OVERHEARD + 1;
             }
@@ -345,12 +368,13 @@ impl Timer {
     }
 
     /// An orphan, or a key that is known to have several enrollments, goes whole the first time, which is never left out.
-    fn goes_whole(&self, view: &View, key: &Key) -> Result<bool, Error> {
+    fn goes_whole(&self, view: &View, key: &Key, max_bytes: usize) -> Result<bool, Error> {
         Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
-        } else if self.times == 0 && WHOLE_AFTER_DOUBLINGS.iter().all(|whole| *whole < self.doublings) {
-            // A start has begun this timer beyond those repeats.
-            true
+        } else if self.owes_whole {
+            // Pieces wait for the next sending, or after a start the news would wait four times as long for its first.
+            let fits = |it: Fact| packing::whole(&it).bytes.len() <= sealing::room_in(max_bytes);
+            self.times > 0 || view.revocation(key)?.is_some_and(fits)
         } else {
             WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
         })
@@ -366,13 +390,10 @@ impl Timer {
 
     fn back_off(&mut self, turn: u64, random: &mut ChaCha20Rng) {
         self.doublings += 1;
-        self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));
+        let goes_on = self.doublings <= DOUBLINGS + u32::from(self.owes_whole);
+        self.due = goes_on.then(|| turn + wait(self.doublings.min(DOUBLINGS), random));
         self.overheard = Some(0);
     }
-}
-
-fn among_orphans(place: &Subtree) -> Subtree {
-    [ORPHANS].iter().chain(place.iter()).copied().collect()
 }
 
 /// A number of turns in the second half of the interval.

@@ -1,0 +1,7 @@
+# Bug 6504: in a crowded team, a new member waits for the next bulletin, and a subkey gets no date
+
+Status: open (stall). One admin has revoked thousands of devices, and a depot demands recent news. Her new members are refused until the next bulletin, and her members' subkeys and any members beyond about 950 are always refused. Give each intake its own sponsor, and revoke only that.
+
+It is what is left of [bug 6503](bug-6503-an-overflow-refuses-honest-members.md), found by reading. A [voucher](../decisions/vouchers.md) names one chain that the signer knows. Clearing any other chain there would also clear a revoked key that a stolen admin has enrolled again.
+
+Vouchers for subkeys were not built: they are replaced too often for a list that is signed twice a day. A Bloom filter of the revoked keys would serve most newcomers and subkeys, up to some tens of thousands of revocations.
