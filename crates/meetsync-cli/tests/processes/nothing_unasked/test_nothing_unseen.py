@@ -4,7 +4,6 @@ import base64
 import unittest
 import zlib
 
-from known_issues import known_issue
 from one_secret import put_aside, replaced, secrets
 from support import ERROR, YES, comes_to_hold
 from test_handover_limits import TEAM, Region, brought_back, running, sign_as_shown
