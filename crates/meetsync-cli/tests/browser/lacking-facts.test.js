@@ -105,19 +105,20 @@ test("a partial device claims nothing about scopes that it does not keep", async
   await page.finish();
 });
 
-test("a compacted device says that others may need a rescue", async () => {
+test("once an admin is revoked, a device says that others may need a rescue, also after a compaction", async () => {
   const root = await founded();
   const alma = root.sponsor("admin", TEAM);
   alma.sponsor("device", TEAM);
   gather(root, alma);
-  root.run("revoke", alma.key, "--yes");
   const page = await screenOf(root);
   assert.doesNotMatch(await textAt(page, `#/team/${TEAM}`, TEAM), /Another device may list/);
+  root.run("revoke", alma.key, "--yes");
+  await sees(page, "need a rescue, since this one may lack what a revoked admin has signed");
   await page.finish();
   root.run("compact", "--yes");
   const later = await screenOf(root);
-  assert.match(await textAt(later, `#/team/${TEAM}`, TEAM), /need a rescue, since this one has been compacted/);
-  assert.match(await textAt(later, "#/search/tablet", "Results"), /more results, since this one has been compacted/);
+  assert.match(await textAt(later, `#/team/${TEAM}`, TEAM), /need a rescue, since this one may lack .* a compaction/);
+  assert.match(await textAt(later, "#/search/tablet", "Results"), /more results, since this one may lack .* a compaction/);
   await later.finish();
 });
 

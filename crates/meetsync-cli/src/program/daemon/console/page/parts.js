@@ -136,7 +136,7 @@ export const staleNote = ({ stale }) =>
 const GAPS = {
   not_kept: "keeps only some scopes",
   not_caught_up: "has not caught up",
-  cut_off: "has been compacted or repaired, or caught up after an admin fell, and may lack what is cut off",
+  cut_off: "may lack what a revoked admin has signed, or what a compaction or repair has dropped",
 };
 
 // Goes with a list of `what` the device holds.
