@@ -48,6 +48,7 @@ pub struct Config {
     pub region_allowance_bytes: u64,
     pub max_pending_facts: usize,
     pub disk_reserve_bytes: u64,
+    pub disk_ballast_bytes: Option<u64>,
     /// Zero is one for each core.
     pub verify_threads: usize,
     /// Empty if there is no radio.
@@ -89,6 +90,7 @@ impl Default for Config {
             region_allowance_bytes: settings.allowances.region_bytes,
             max_pending_facts: settings.max_pending_facts,
             disk_reserve_bytes: settings.disk_reserve_bytes,
+            disk_ballast_bytes: settings.disk_ballast_bytes,
             verify_threads: 0,
             kiss_port: String::new(),
             kiss_baud: 9600,
@@ -139,6 +141,7 @@ impl Config {
             keep: self.keep.clone(),
             max_pending_facts: self.max_pending_facts,
             disk_reserve_bytes: self.disk_reserve_bytes,
+            disk_ballast_bytes: self.disk_ballast_bytes,
             verify_threads: if self.verify_threads == 0 {
                 defaults.verify_threads
             } else {
@@ -162,6 +165,10 @@ impl Config {
         let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
         let never_restored = toml::Value::from(self.never_restored.clone());
         let keep = list_of(&self.keep);
+        let ballast = match self.disk_ballast_bytes {
+            Some(bytes) => format!("disk_ballast_bytes = {bytes}"),
+            None => "# disk_ballast_bytes = 100663296".into(),
+        };
         let kiss_port = toml::Value::from(self.kiss_port.clone());
         let kiss_every = humantime::format_duration(self.kiss_every);
         format!(
@@ -231,6 +238,11 @@ max_pending_facts = {max_pending_facts}
 # With less free space than this, only revocations are taken.
 disk_reserve_bytes = {disk_reserve_bytes}
 
+# How much room the store holds in files of its own, so that the device goes on working after another
+# program has filled the disk. They count as free space. Unless this is set, it is the reserve and a
+# week's growth: 32 MiB more with `keep`, and 80 MiB more without.
+{ballast}
+
 # How many threads may check one large batch of signatures. 0 is one for each core.
 verify_threads = {verify_threads}
 
@@ -288,6 +300,7 @@ mod tests {
             region_allowance_bytes: 3,
             max_pending_facts: 4,
             disk_reserve_bytes: 5,
+            disk_ballast_bytes: Some(12),
             verify_threads: 6,
             kiss_port: "/dev/a\"b".into(),
             kiss_baud: 7,

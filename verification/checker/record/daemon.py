@@ -19,6 +19,18 @@ STOP_SECONDS = 60
 QUIET_SECONDS = 0.1
 # No other caller has this address, so a report that names it is of a replay.
 EAVESDROPPER = "127.0.0.2"
+NO_BALLAST = "disk_ballast_bytes = 0\n"
+
+
+def switch_off_ballast(folder: Path, is_old: bool) -> None:
+    """A disk that the recorder fills must be full for the device. An earlier release has no ballast, and refuses the setting."""
+    with contextlib.suppress(OSError), open(folder / "config.toml", "r+") as file:
+        found = file.read()
+        wanted = found.replace(NO_BALLAST, "") if is_old else found if NO_BALLAST in found else found + NO_BALLAST
+        if wanted != found:
+            file.seek(0)
+            file.write(wanted)
+            file.truncate()
 
 
 def names_a_mount(seal):
@@ -44,6 +56,7 @@ class Daemon(Api):
         self.following = threading.Lock()
         recorder.write("start", run=self.run, device=device, is_old=is_old and predates_0_2_0(machine.old_program), is_sealed=names_a_mount(folder / "store" / "seal"))
         free = self.free_bytes()
+        switch_off_ballast(folder, is_old)
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
             command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)

@@ -8,7 +8,7 @@ from typing import Any
 
 from . import kit
 from .clients import Clients
-from .daemon import Daemon
+from .daemon import NO_BALLAST, Daemon
 from .device import CONFIG, Device
 from .recorder import NoAnswer
 
@@ -16,7 +16,7 @@ VISITORS_MEETINGS = 6
 
 
 def write_config(folder: Path, keep: list[str]) -> None:
-    config, text = folder / "config.toml", f"{CONFIG}keep = {keep}\n"
+    config, text = folder / "config.toml", f"{CONFIG}keep = {keep}\n{NO_BALLAST}"
     if not config.exists() or config.read_text() != text:
         config.touch(0o600)
         config.write_text(text)

@@ -85,6 +85,10 @@ pub struct Settings {
     // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/decisions/bulletins.md.
     #[uniffi(default = None)]
     pub news_within: Option<Duration>,
+    /// How much room the store holds in files of its own, so that the device goes on working after other apps have
+    /// filled the disk. Without it, that is the reserve and a week's growth: 32 MiB more with `keep`, and 80 MiB more without.
+    #[uniffi(default = None)]
+    pub disk_ballast_bytes: Option<u64>,
 }
 
 impl Settings {
@@ -102,6 +106,7 @@ impl Settings {
                 region_bytes: chosen.region_allowance_bytes.unwrap_or(default.allowances.region_bytes),
             },
             disk_reserve_bytes: chosen.disk_reserve_bytes.unwrap_or(default.disk_reserve_bytes),
+            disk_ballast_bytes: chosen.disk_ballast_bytes,
             verify_threads: chosen.verify_threads.map_or(default.verify_threads, |n| n.max(1).into()),
             keep: chosen.keep.unwrap_or_default(),
             ..default

@@ -110,6 +110,8 @@ impl Header {
                 .context("`stale_after_s` is no time")?,
             // The judges expect only the facts that the scenario signs.
             bulletin_every: None,
+            // Thousands of nodes share one disk.
+            disk_ballast_bytes: Some(0),
             ..usual
         })
     }

@@ -3,6 +3,9 @@
 //!
 //! It exists only while nothing is arriving: whatever may bring news removes it first. So a device that is killed with
 //! news which no disk has taken finds no note. It is never synced, since no start believes it after a power loss.
+//!
+//! On a full disk, the room of a removed note would go to the next write, and no later note would fit. So a second file
+//! holds room for it.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -14,6 +17,8 @@ use crate::platform::{Disk, File};
 use crate::store::files;
 
 const FILE: &str = "at-rest";
+const ROOM: &str = "room-for-note";
+const BLOCK_BYTES: usize = 4096;
 
 /// Stands for everything that the note's agreements depend on.
 pub(crate) type Stamp = [u8; 32];
@@ -34,6 +39,9 @@ struct State {
     is_stuck: bool,
     is_due: bool,
     last_stamp: Stamp,
+    /// The size of the last note that was found or tried, and that of the file which holds room for the next.
+    note_bytes: usize,
+    room_bytes: usize,
 }
 
 /// Shows that the device was at rest. It is void once anything has begun since.
@@ -43,13 +51,16 @@ impl Note {
     /// Also returns what the last run has left, if that is its own file and cannot be found a second time.
     pub fn take_from(disk: Arc<dyn Disk>) -> (Self, Option<(Stamp, Vec<u8>)>) {
         let read = || {
-            let (birthmark, stamp, bytes): (Vec<u8>, _, _) = files::read_note(&*disk, FILE)?;
+            let (birthmark, stamp, bytes): (Vec<u8>, Stamp, Vec<u8>) = files::read_note(&*disk, FILE)?;
             (disk.open(FILE).ok()?.birthmark().ok()?? == birthmark).then_some((stamp, bytes))
         };
         let (left, is_destroyed) = (read(), destroy(&*disk));
         let is_gone = is_destroyed || disk.open(FILE).is_err_and(|error| error.kind() == ErrorKind::NotFound);
         let last_stamp = left.as_ref().map_or_else(Stamp::default, |(stamp, _)| *stamp);
-        let state = State { may_exist: !is_gone, last_stamp, ..State::default() };
+        let note_bytes = left.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        let room_bytes = disk.open(ROOM).and_then(|file| file.size()).unwrap_or(0) as usize;
+        let mut state = State { may_exist: !is_gone, last_stamp, note_bytes, room_bytes, ..State::default() };
+        state.hold_room(&*disk);
         (Self { disk, state: state.into() }, left.filter(|_| is_destroyed))
     }
 
@@ -61,7 +72,10 @@ impl Note {
     /// Calls `void_stamp` if the file has to stay, or has been taken away and so may come back.
     fn remove(&self, void_stamp: impl FnOnce(&Stamp)) {
         let state = &mut *self.state.lock();
-        state.may_exist = state.may_exist && !destroy(&*self.disk);
+        if state.may_exist && destroy(&*self.disk) {
+            state.may_exist = false;
+            state.hold_room(&*self.disk);
+        }
         if !std::mem::replace(&mut state.is_stuck, state.may_exist) && state.may_exist {
             tracing::warn!("could not remove the note at rest");
             void_stamp(&state.last_stamp);
@@ -95,12 +109,39 @@ impl Note {
         if rest.0 != state.begun || (is_renewal && state.may_exist && !state.is_stuck) {
             return Ok(());
         }
+        state.note_bytes = bytes.len();
+        match self.create(state, stamp, bytes) {
+            Err(error) if error.kind() == ErrorKind::StorageFull && self.disk.remove(ROOM).is_ok() => {
+                state.room_bytes = 0;
+                self.create(state, stamp, bytes)
+            }
+            written => written,
+        }
+    }
+
+    fn create(&self, state: &mut State, stamp: Stamp, bytes: &[u8]) -> io::Result<()> {
         let file = self.disk.create(FILE)?;
         (state.may_exist, state.is_stuck, state.last_stamp) = (true, false, Stamp::default());
         let birthmark = file.birthmark()?.unwrap_or_default();
         let mut all = postcard::to_stdvec(&(birthmark, stamp, bytes)).map_err(io::Error::other)?;
         files::append_checksum(0, &mut all, 0);
         file.write_at(&all, 0).map(|()| state.last_stamp = stamp)
+    }
+}
+
+impl State {
+    /// To be called just after a note has been removed. A failure costs a meeting after a kill on a full disk.
+    fn hold_room(&mut self, disk: &dyn Disk) {
+        /// For the birthmark, the stamp and the checksum.
+        const FRAME_BYTES: usize = 96;
+        let wanted = (self.note_bytes + FRAME_BYTES).next_multiple_of(BLOCK_BYTES);
+        if self.room_bytes < wanted {
+            // A file system that compresses would keep no room for zeros.
+            let mut filling = vec![0; wanted];
+            blake3::Hasher::new().update(&self.last_stamp).finalize_xof().fill(&mut filling);
+            let written = disk.create(ROOM).and_then(|file| file.write_at(&filling, 0));
+            self.room_bytes = written.map_or(0, |()| wanted);
+        }
     }
 }
 

@@ -58,7 +58,7 @@ fn export_all(context: &Context, path: &Path) -> Result<Exit> {
         written
     } else {
         let (written @ Written { facts, vouched }, bytes) = unfinished::write_bundle(path, |file| {
-            write_all(&mut client, end, SparingReserve::of(&context.folder, file).at(path)?, path)
+            write_all(&mut client, end, SparingReserve::of(&context.folder, file, path).at(path)?, path)
         })?;
         let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
         context.output.result(&json!({ "facts": facts, "bytes": bytes, "vouched": vouched }), &text)?;

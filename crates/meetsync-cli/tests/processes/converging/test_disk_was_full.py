@@ -12,7 +12,7 @@ from support import ERROR, NO, YES, ProcessTest
 from syncs import preloaded
 
 SIGN = "--even-if-stale", "--yes"
-SETTINGS = 'find_peers = false\nbulletin_every = "off"\n'
+SETTINGS = 'find_peers = false\nbulletin_every = "off"\ndisk_ballast_bytes = 0\n'
 SOUND = {"caught_up": True, "confirmed": True, "stale": None, "partly_stale": None, "disk_full": False, "leftover_secrets": []}
 
 

@@ -1,5 +1,6 @@
 //! What a device does in the background.
 
+pub(super) mod ballast;
 mod copy_check;
 pub(super) mod restoring;
 pub(super) mod resuming;

@@ -1,4 +1,5 @@
 mod bad_disks;
+mod ballast;
 mod compaction;
 mod damage;
 mod excess;

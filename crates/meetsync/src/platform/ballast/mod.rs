@@ -1,0 +1,197 @@
+//! The **ballast**: files of random bytes that hold room for the device, so that no other program can take it.
+//!
+//! A write that finds the disk full gets its room from the ballast. Whatever the device then frees goes straight back
+//! there, since a program that fills the disk would take that too. So the ballast shrinks only as fast as the store
+//! grows. `journal/decisions/ballast.md` has the measurements.
+
+mod lending;
+mod pieces;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{Disk, Platform, are_on_one_volume};
+use lending::LendingDisk;
+use pieces::{BLOCK_BYTES, PIECE_BYTES, Pieces};
+
+/// With more free room than this, the ballast is in no hurry.
+const ROOMY_BYTES: u64 = 4 << 30;
+const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(60);
+/// A write that still fails after so much more than its size has been freed fails for another reason.
+const MOST_FREED_IN_VAIN: u64 = 8 * PIECE_BYTES;
+/// The caller waits while the ballast takes room back.
+const MOST_TAKEN_BACK: u64 = 8 * PIECE_BYTES;
+
+pub(crate) struct Ballast {
+    disk: Arc<dyn Disk>,
+    reserve_bytes: u64,
+    /// The uptime from which it grows on a roomy disk too.
+    unhurried_from: Duration,
+    /// Held from freeing room until the write has had it, or another thread would take it back first.
+    pieces: Mutex<Pieces>,
+    /// The size of the pieces, for those who must not wait.
+    held_bytes: AtomicU64,
+    /// What it has given up since the start, and has not got back.
+    lent_bytes: AtomicU64,
+    failed_at: Mutex<Option<Duration>>,
+}
+
+/// How much room the ballast in a store's folder holds.
+#[doc(hidden)]
+pub fn ballast_bytes(store: &dyn Disk) -> u64 {
+    pieces::find(store).iter().map(|piece| piece.bytes).sum()
+}
+
+impl Ballast {
+    /// Has the store's disk use the ballast in its folder, and the second disk too if it is on the same volume.
+    /// On a roomy disk, the ballast grows only after `wait`.
+    pub fn install(
+        platform: &mut Platform,
+        reserve_bytes: u64,
+        wait: Duration,
+        seed: &[u8; 32],
+    ) -> Arc<Self> {
+        let pieces = Pieces::on(platform.disk.clone(), seed);
+        let ballast = Arc::new(Self {
+            disk: platform.disk.clone(),
+            reserve_bytes,
+            unhurried_from: platform.clock.uptime() + wait,
+            held_bytes: pieces.bytes().into(),
+            lent_bytes: 0.into(),
+            pieces: pieces.into(),
+            failed_at: None.into(),
+        });
+        let shares_volume =
+            |second: &&mut Arc<dyn Disk>| are_on_one_volume(&*ballast.disk, &***second).unwrap_or(false);
+        for disk in
+            platform.second_disk.as_mut().filter(shares_volume).into_iter().chain([&mut platform.disk])
+        {
+            *disk = Arc::new(LendingDisk { disk: disk.clone(), ballast: ballast.clone() });
+        }
+        ballast
+    }
+
+    /// What it holds beyond the reserve. The disks do not report that part as free, so only new facts use it.
+    pub fn bytes_for_growth(&self) -> u64 {
+        self.held_bytes.load(Relaxed).saturating_sub(self.reserve_bytes)
+    }
+
+    /// The part that stands in for the reserve, on a volume that has `free` bytes.
+    fn bytes_for_reserve(&self, free: u64) -> u64 {
+        if free < self.reserve_bytes
+            && let Some(mut pieces) = self.pieces.try_lock()
+        {
+            pieces.notice_deletions();
+            self.held_bytes.store(pieces.bytes(), Relaxed);
+        }
+        self.held_bytes.load(Relaxed).min(self.reserve_bytes)
+    }
+
+    /// Whether [`Self::maintain`] would bring it closer to `size`.
+    pub fn needs_maintenance(&self, size: u64, now: Duration) -> bool {
+        if self.failed_at.lock().is_some_and(|at| now < at + WAIT_AFTER_FAILURE) {
+            return false;
+        }
+        let held = self.held_bytes.load(Relaxed);
+        let may_grow =
+            |free| self.has_room_to_grow(free) && (free < ROOMY_BYTES || now >= self.unhurried_from);
+        held >= size.saturating_add(PIECE_BYTES)
+            || (held < size && self.disk.free_bytes().is_ok_and(may_grow))
+    }
+
+    /// It takes at most half of the room above the reserve, since other programs and devices need some too.
+    fn has_room_to_grow(&self, free: u64) -> bool {
+        free.saturating_sub(PIECE_BYTES) >= self.reserve_bytes.saturating_add(self.held_bytes.load(Relaxed))
+    }
+
+    /// Adds or removes one piece, and says whether that was due.
+    pub fn maintain(&self, size: u64, now: Duration) -> bool {
+        let mut pieces = self.pieces.lock();
+        if !self.needs_maintenance(size, now) {
+            return false;
+        }
+        let result = if pieces.bytes() < size {
+            self.grow(&mut pieces, PIECE_BYTES).and_then(|()| pieces.sync_last())
+        } else {
+            pieces.remove_last()
+        };
+        self.held_bytes.store(pieces.bytes(), Relaxed);
+        if let Err(error) = result {
+            tracing::debug!(%error, "could not bring the ballast to its size");
+            *self.failed_at.lock() = Some(now);
+        }
+        true
+    }
+
+    fn grow(&self, pieces: &mut Pieces, most: u64) -> io::Result<()> {
+        let before = pieces.bytes();
+        let result = pieces.append(most);
+        let lent = self.lent_bytes.load(Relaxed).saturating_sub(pieces.bytes().saturating_sub(before));
+        self.lent_bytes.store(lent, Relaxed);
+        self.held_bytes.store(pieces.bytes(), Relaxed);
+        result
+    }
+
+    /// Runs `write`, which needs about so many `bytes`. While the disk is too full for it, it frees room and runs it again.
+    fn lend<T>(&self, bytes: u64, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let lacks_room = |result: &io::Result<T>| {
+            result
+                .as_ref()
+                .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        let mut result = write();
+        if !lacks_room(&result) {
+            return result;
+        }
+        let mut pieces = self.pieces.lock();
+        let before = pieces.bytes();
+        // It frees little at first, since another program may get there before the write. On Btrfs the cuts may free
+        // nothing until a whole file has gone.
+        let more = (1..).map(|step| (BLOCK_BYTES << step.min(8)).min(PIECE_BYTES));
+        for cut in [bytes.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES].into_iter().chain(more) {
+            if pieces.cut(cut).is_err() {
+                break;
+            }
+            result = write();
+            if !lacks_room(&result) || before.saturating_sub(pieces.bytes()) > bytes + MOST_FREED_IN_VAIN {
+                break;
+            }
+        }
+        self.lent_bytes.fetch_add(before.saturating_sub(pieces.bytes()), Relaxed);
+        self.held_bytes.store(pieces.bytes(), Relaxed);
+        self.take_back_into(pieces);
+        result
+    }
+
+    fn has_lent(&self) -> bool {
+        self.lent_bytes.load(Relaxed) > 0
+    }
+
+    /// For after the device has freed room.
+    fn take_back(&self) {
+        if self.has_lent() {
+            self.take_back_into(self.pieces.lock());
+        }
+    }
+
+    /// It writes until that fails, since a file system reports freed room only once a write has made it look.
+    fn take_back_into(&self, mut pieces: MutexGuard<Pieces>) {
+        if self.disk.free_bytes().is_ok_and(|free| self.has_room_to_grow(free)) {
+            return;
+        }
+        let end = pieces.bytes() + self.lent_bytes.load(Relaxed).min(MOST_TAKEN_BACK);
+        // A write that does not fit may take none of the room that there is.
+        let mut step = BLOCK_BYTES;
+        while let missing @ 1.. = end.saturating_sub(pieces.bytes()) {
+            step = match self.grow(&mut pieces, missing.min(step)) {
+                Ok(()) => PIECE_BYTES.min(2 * step),
+                Err(_) if step > BLOCK_BYTES => BLOCK_BYTES,
+                Err(_) => return,
+            };
+        }
+    }
+}
