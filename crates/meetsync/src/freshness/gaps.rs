@@ -46,6 +46,13 @@ impl Subject<'_> {
     }
 }
 
+impl Agreement {
+    /// The subtrees that the witness has called full, and that are its own or lie below it.
+    pub(crate) fn full_below_witness(&self) -> impl Iterator<Item = &Subtree> {
+        self.full_at_witness.iter().filter(|full| self.witness.holds(full))
+    }
+}
+
 impl AnswerContext<'_> {
     /// The support that `find` gets from the witnesses with no known gap in `subject`, unless this device has one.
     pub(super) fn support_for_all_of(
@@ -119,6 +126,19 @@ impl AnswerContext<'_> {
         } else {
             Staleness::NoRoom { subtree: Some(full) }
         };
+        // A witness that holds as little of that subtree cannot know better. The thief of a key above it could stop
+        // these answers anyway.
+        for latest in self.agreements.iter().unique_by(|it| &it.witness) {
+            for full in latest.full_below_witness() {
+                let holds_signer = match subject {
+                    Subject::Team(..) => subject.overlaps(view, full)?,
+                    Subject::Below(tops) => tops.iter().any(|top| full.holds(top)),
+                };
+                if holds_signer && self.is_valid(latest)? {
+                    return Ok(Err(why));
+                }
+            }
+        }
         Ok(find(&|it| full_at(it).is_none())?.or(Err(why)))
     }
 

@@ -227,6 +227,11 @@ pub(super) fn marked_at(address: &[u8]) -> &[u8] {
     &address[id_starts.saturating_sub(SLOT_BYTES)..id_starts]
 }
 
+/// For the address of an enrollment, its slot.
+pub(crate) fn slot_at(address: &[u8]) -> Span {
+    starting_with(address[..address.len().saturating_sub(size_of::<FactId>())].to_vec())
+}
+
 /// The bound after all the items of the same tier, chain and class as this one.
 pub(super) fn end_of_class(address: &[u8]) -> Address {
     let class_ends = 2 + chain_at(address).own_path().0.len();

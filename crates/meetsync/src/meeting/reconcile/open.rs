@@ -64,7 +64,8 @@ pub struct Moving {
     is_served: bool,
     /// What was asked for seems to be held already, so only the follower can say when it has come.
     must_be_served: bool,
-    has_moved_facts: bool,
+    /// How many items only one side had.
+    differing: usize,
     /// Once the whole meeting has moved this many bytes, this span is taking far longer than its items
     /// should.
     overdue_at: u64,
@@ -91,6 +92,10 @@ pub enum End {
     /// The follower has no more cells.
     Undecoded,
     GivenUp,
+    /// A full disk has left some of the items that differed.
+    Declined {
+        differing: usize,
+    },
 }
 
 impl OpenSpan {
@@ -226,7 +231,7 @@ impl OpenSpan {
         let SpanState::Found(difference, check) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             unreachable!("a span is started only once its difference is found");
         };
-        let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
+        let (step, differing) = (self.task.step, difference.len());
         let Difference { mine, missing, cut_off, colliding } = difference;
         let (must_be_served, wanted) = (!colliding.is_empty(), [&missing[..], &colliding].concat());
         let (is_served, hints) = (wanted.is_empty(), std::mem::take(&mut self.hints));
@@ -239,15 +244,8 @@ impl OpenSpan {
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
         let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
-        let moving = Moving {
-            check,
-            awaited,
-            looked_at: None,
-            is_served,
-            must_be_served,
-            has_moved_facts,
-            overdue_at,
-        };
+        let moving =
+            Moving { check, awaited, looked_at: None, is_served, must_be_served, differing, overdue_at };
         self.state = SpanState::Moving(moving);
         want.into_iter().chain([Action::Send { id, step, items: mine }]).collect()
     }
@@ -270,9 +268,11 @@ impl OpenSpan {
         };
         Ok(Some(if has_all && sent_all && digest.fingerprint(&context.parameters.salt) == *theirs {
             End::Agreed { vouches: *vouches, peer_vouches: *peer_vouches }
-        } else if is_last_resort || context.progress.is_disk_full {
+        } else if context.progress.is_disk_full {
+            End::Declined { differing: moving.differing }
+        } else if is_last_resort {
             End::GivenUp
-        } else if moving.has_moved_facts {
+        } else if moving.differing > 0 {
             End::Failed
         } else {
             End::MustDivide

@@ -24,8 +24,10 @@ pub struct OwnTeams {
 
 impl OwnTeams {
     pub fn split_from(&mut self, tier: &Span) {
-        self.within.push(tier.clone());
-        self.as_of = None;
+        if !self.within.contains(tier) {
+            self.within.push(tier.clone());
+            self.as_of = None;
+        }
     }
 
     /// The spans that have not been asked about yet. They are worked out again after each commit: once a team's

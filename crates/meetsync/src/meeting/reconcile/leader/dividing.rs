@@ -15,6 +15,13 @@ use crate::store::View;
 use crate::store::address::{self, Tier};
 use crate::store::sums::Counts;
 
+/// What differs crosses again for each part, and a full disk finds the same in every meeting. So only a span that differs
+/// in so few items is divided there, and a meeting spends about 50 KB on the parts.
+const MAX_DECLINED_IN_DIVIDED: usize = 32;
+const MAX_PARTS_BESIDE_DECLINED: usize = 512;
+/// With no more members than this, a span is cut around the slot of each.
+const FEW_MEMBERS: usize = 8;
+
 impl Leader {
     pub(super) fn on_parts(
         &mut self,
@@ -139,6 +146,43 @@ impl Leader {
         let parts = reconcile::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
         parts.for_each(|span| self.push(task.anew(span)));
         Ok(!cuts.is_empty())
+    }
+
+    /// A full disk has left a difference in the span. A yes for an admin or a device rests only on the slots of its chain,
+    /// so those beside the declined facts can still be agreed: the two devices' own teams, and others while they are few.
+    pub(super) fn divide_beside_declined(
+        &mut self,
+        context: &ExchangeContext,
+        task: &Task,
+        differing: usize,
+    ) -> Result<()> {
+        if task.tier() > Tier::Members {
+            return Ok(());
+        }
+        if differing > MAX_DECLINED_IN_DIVIDED || self.parts_beside_declined >= MAX_PARTS_BESIDE_DECLINED {
+            self.own_teams.split_from(&task.tier().span());
+            return Ok(());
+        }
+        // The slots that matter among the marks are empty, so the members show where to cut.
+        let (view, tiers) = (context.view()?, i8::from(task.tier() == Tier::RevokedMembers));
+        let members = address::shifted(&task.span, tiers);
+        let cuts = match view.items_cheaply(&members, FEW_MEMBERS + 1)?.filter(|all| all.len() <= FEW_MEMBERS)
+        {
+            Some(few) => {
+                let slots = few.iter().map(|item| address::slot_at(&item.address));
+                let bounds = slots.flat_map(|slot| [slot.start, slot.end]).sorted().dedup();
+                bounds.filter(|cut| members.start < *cut && *cut < members.end).collect()
+            }
+            None => reconcile::cuts(&view, &members)?,
+        };
+        for part in reconcile::parts(&members, &cuts).iter().filter(|_| !cuts.is_empty()) {
+            self.parts_beside_declined += 1;
+            self.push(Task {
+                level: task.level.saturating_add(1),
+                ..task.anew(address::shifted(part, -tiers))
+            });
+        }
+        Ok(())
     }
 
     fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {

@@ -46,6 +46,8 @@ pub struct Leader {
     urgent_asks: usize,
     lookahead: Lookahead,
     divided_alone: usize,
+    /// The parts into which spans were divided after a full disk had declined some of their facts.
+    parts_beside_declined: usize,
     sweeps: Sweeps,
     has_had_answer: bool,
     /// Those of the search that was resumed.
@@ -76,6 +78,7 @@ impl Leader {
             urgent_asks: 0,
             lookahead: Lookahead::default(),
             divided_alone: 0,
+            parts_beside_declined: 0,
             sweeps: Sweeps::default(),
             has_had_answer: false,
             halvings: 0,
@@ -318,6 +321,7 @@ impl Leader {
         if context.is_limited() && (self.is_same || !self.has_had_answer) {
             return Ok(());
         }
+        self.most_queued = context.caps().queued_spans + context.progress.unkept_spans();
         while self.open.len() < MAX_OPEN_SPANS.into() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.
@@ -444,6 +448,7 @@ impl Leader {
                 return self.split(&view, &task).map(drop);
             }
             End::GivenUp => return Ok(()),
+            End::Declined { differing } => return self.divide_beside_declined(context, &task, differing),
             End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
             End::Failed => task.failures.saturating_add(1),
             End::MustDivide => Task::FAILURES_TO_DIVIDE,

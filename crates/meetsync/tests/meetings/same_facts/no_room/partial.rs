@@ -9,7 +9,7 @@ use meetsync_testkit::{Member, Network};
 use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, TEAM_BYTES, junk, raise};
 use crate::same_facts::partial_devices::keeping;
 
-fn gate(net: &Network, member: &Member, kept: &str, depot: &Device) -> Device {
+pub fn gate(net: &Network, member: &Member, kept: &str, depot: &Device) -> Device {
     let [device_bytes, team_bytes, region_bytes] =
         [DEVICE_BYTES, TEAM_BYTES, REGION_BYTES].map(|it| it as u64);
     let settings =
@@ -104,7 +104,6 @@ fn it_refuses_although_a_later_witness_has_room() {
 }
 
 #[test]
-#[should_panic(expected = "it answers")] // Known issue: bug 3000.
 fn so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full() {
     let net = Network::new();
     let team = &net.teams[0];

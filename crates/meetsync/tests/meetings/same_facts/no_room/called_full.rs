@@ -1,0 +1,102 @@
+//! A key above a full subtree is believed for one period, also against a later witness that holds too little to know.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::fact::Fact;
+use meetsync::platform::Clock;
+use meetsync::{Caps, Device, Error, Platform, Settings, Staleness};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{give, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
+
+use super::partial::gate;
+use super::stage::{Node, REGION_BYTES, junk, raise};
+use crate::same_facts::partial_devices::keeping;
+
+fn full_region(net: &Network) -> Vec<Fact> {
+    [3, 6, 9].map(|team| junk(net, &net.teams[team][0], REGION_BYTES / 3)).concat()
+}
+
+/// A phone that has heard from `speaker` that its region is full, that speaker's device, and a teammate that has not heard.
+fn told_by<'a>(net: &'a Network, speaker: &'a Member) -> (Device, Node<'a>, Device) {
+    let (root, depot) = (Node::of(net, &net.root, &[]), Node::of(net, speaker, &full_region(net)));
+    let [phone, teammate] = [3, 4].map(|at| gate(net, &net.teams[0][at], "r0/t0", &root));
+    meet(&phone, &depot);
+    net.clock.advance(Duration::from_secs(1));
+    meet(&phone, &teammate);
+    (phone, depot, teammate)
+}
+
+fn answers(net: &Network, phone: &Device) -> bool {
+    match phone.roster(&net.teams[0][0].scope) {
+        Err(Error::Stale(Staleness::NoRoom { .. })) => false,
+        answer => answer.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_key_beside_the_region_is_not_believed() {
+    let net = Network::new();
+    assert!(answers(&net, &told_by(&net, &net.coordinators[1]).0));
+}
+
+#[test]
+fn the_word_lasts_for_one_period() {
+    let net = Network::new();
+    let (phone, _, teammate) = told_by(&net, &net.coordinators[0]);
+    for (wait, expected) in
+        [(settings().stale_after - Duration::from_secs(2), false), (Duration::from_secs(1), true)]
+    {
+        net.clock.advance(wait);
+        meet(&phone, &teammate);
+        assert_eq!(answers(&net, &phone), expected);
+    }
+}
+
+#[test]
+fn the_same_key_can_take_it_back() {
+    let net = Network::new();
+    let (phone, depot, _) = told_by(&net, &net.root);
+    assert!(!answers(&net, &phone));
+    give(&depot, &[raise(&net.root, &net.coordinators[0])]);
+    meet(&phone, &depot);
+    assert!(answers(&net, &phone));
+}
+
+struct OneBoot(VirtualClock);
+
+impl Clock for OneBoot {
+    fn uptime(&self) -> Duration {
+        self.0.uptime()
+    }
+
+    fn date(&self) -> u32 {
+        self.0.date()
+    }
+
+    fn boot(&self) -> Option<Vec<u8>> {
+        Some(Vec::new())
+    }
+}
+
+#[test]
+fn it_outlasts_a_kill_although_the_note_at_rest_has_room_for_only_one_agreement() {
+    let net = Network::new();
+    let [disk, second] = [(); 2].map(|()| Arc::new(FaultyDisk::default().with_birthmarks()));
+    let clock = Arc::new(OneBoot(net.clock.clone()));
+    let platform =
+        Platform { disk, second_disk: Some(second), is_never_restored: true, clock, ..net.platform() };
+    let small = Settings { caps: Caps { note_bytes: 1, ..settings().caps }, ..keeping(&["r0/t0"]) };
+    let (identity, depot) = (net.teams[0][3].identity(), Node::of(&net, &net.root, &[]));
+    let phone = Device::join(platform.clone(), identity.clone(), small.clone()).unwrap();
+    let teammate = gate(&net, &net.teams[0][4], "r0/t0", &depot);
+    give(&depot, &full_region(&net));
+    meet(&phone, &depot);
+    net.clock.advance(Duration::from_secs(1));
+    meet(&phone, &teammate);
+    maintain(&phone);
+    drop(phone);
+    let phone = Device::open(platform, identity, small).unwrap();
+    assert!(phone.is_trusted(&net.teams[0][1].key()).unwrap() && !answers(&net, &phone));
+}
