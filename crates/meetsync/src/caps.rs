@@ -49,7 +49,10 @@ pub struct Caps {
     pub note_bytes: usize,
 
     // Partial stores.
-    /// How many keys one admin can have towards the kept scopes. With more, its whole subtree is kept. Peers must agree on it.
+    /// How many keys an admin of less than the whole network can have towards the kept scopes, with those below it. With
+    /// more, its whole subtree is kept. Peers must agree on it.
+    pub kept_keys: usize,
+    /// The same for any one admin, on a partial peer that does not offer the feature `KEEPS_NARROWLY`.
     pub kept_subtrees: usize,
     /// What the network's facts are taken to cost, in millions of bytes: those of the largest that it is built for.
     pub assumed_network_mb: usize,
@@ -204,6 +207,7 @@ impl Default for Caps {
             batch_bytes: 192 << 10,
             agreed_spans: 2048,
             kept_spans: 128,
+            kept_keys: 512,
             kept_subtrees: 24,
             assumed_network_mb: 15_000,
             agreements: 64,

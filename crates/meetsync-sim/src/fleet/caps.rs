@@ -54,6 +54,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             keys_of_fallen in 1..=4,
         }
         if true {
+            kept_keys in 1..=4,
             kept_subtrees in 1..=4,
             assumed_network_mb in 1..=4,
             kept_span_bytes in 200..=2000,

@@ -176,7 +176,7 @@ impl Fleet {
             promise!(phone, DevicesConverge, held.holds(fact), "still lacks {fact:?}");
         }
         // With a small cap it may keep a wider subtree.
-        if phone.settings.caps.kept_subtrees == Caps::default().kept_subtrees {
+        if phone.settings.caps.kept_keys == Caps::default().kept_keys {
             let surplus =
                 held.live().find(|fact| fact.as_roster().is_some() && !phone.keeps_fact(&held, fact));
             promise!(

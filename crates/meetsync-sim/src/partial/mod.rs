@@ -70,7 +70,7 @@ impl Fleet {
         let mut caps =
             Caps { home_bytes: 128 << 10, name_bytes: 128 << 10, assumed_network_mb: 8, ..Caps::default() };
         if one_in(&mut rng, 4) {
-            caps.kept_subtrees = rng.usize(1..=8);
+            caps.kept_keys = rng.usize(1..=8);
         }
         if rng.bool() {
             (caps.least_slice, caps.sketched_slice, caps.own_teams_first_from, caps.batch_bytes) =

@@ -45,10 +45,10 @@ impl Agreements {
 
     /// For a partial store, each of whose agreements must hold the `kept` spans. It gets the same room in fewer places.
     pub fn make_room_for(&mut self, kept: &Spans, usual: &Caps) {
-        // No meeting agrees on more.
+        let times = 2 * kept.len() / usual.kept_spans + 1;
+        // Beyond that it gets more room, since it needs several witnesses.
         let most = usual.agreed_spans.div_ceil(usual.kept_spans);
-        let times = (2 * kept.len() / usual.kept_spans + 1).min(most);
-        self.caps.agreements = usual.agreements.div_ceil(times);
+        self.caps.agreements = usual.agreements.div_ceil(times.min(most));
         self.caps.kept_spans = usual.kept_spans * times;
         self.caps.kept_span_bytes = usual.kept_span_bytes * times;
     }

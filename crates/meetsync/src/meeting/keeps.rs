@@ -18,6 +18,7 @@ use crate::fact::Scope;
 use crate::ingest::salted_lot;
 use crate::store::address::{self, Span, Spans};
 use crate::store::{EnrollmentFilter, Item, Keep};
+use crate::trust::KeepRule;
 
 /// They go again in every meeting, so more would take all of a short one.
 const UNKEPT_NOTICES: usize = 16;
@@ -26,6 +27,7 @@ const UNKEPT_NOTICES: usize = 16;
 pub struct Keeps {
     own: Option<Keep>,
     peers: Option<Keep>,
+    peers_rule: KeepRule,
     /// What both kept at the start, and what the leader has asked about.
     expected: Spans,
     has_heard: bool,
@@ -34,8 +36,10 @@ pub struct Keeps {
 }
 
 impl Keeps {
-    pub fn new(host: &Host) -> Self {
-        Self { own: host.ledger.store().keep().cloned(), ..Self::default() }
+    pub fn new(host: &Host, parameters: &Parameters) -> Self {
+        let peers_rule =
+            if parameters.does_peer_keep_narrowly { KeepRule::Narrow } else { KeepRule::Earlier };
+        Self { own: host.ledger.store().keep().cloned(), peers_rule, ..Self::default() }
     }
 
     /// What this side says first. A whole leader tells a partial follower that it will ask only about what that keeps.
@@ -114,8 +118,7 @@ impl Keeps {
     pub fn close(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
         if self.is_final && !progress.open_spans().is_empty() {
             let mut kept = self.expected.clone();
-            for keep in self.own.iter().chain(&self.peers) {
-                let now = host.ledger.trust()?.kept_spans(keep)?;
+            for now in self.spans(host)?.into_iter().flatten() {
                 now.gaps(&address::beyond_members()).for_each(|unkept| kept.remove(unkept));
             }
             progress.close_outside(&kept);
@@ -127,12 +130,19 @@ impl Keeps {
         self.expected.iter().map(span_bytes).sum()
     }
 
-    fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
-        let spans = |keep: Option<&Keep>| {
-            keep.map(|keep| host.ledger.trust()?.kept_spans(keep).map(Arc::unwrap_or_clone)).transpose()
+    /// What this side and the peer keep now, each `None` if it is whole.
+    fn spans(&self, host: &Host) -> Result<[Option<Spans>; 2]> {
+        let spans = |rule, keep: &Option<Keep>| {
+            let of = |keep| host.ledger.trust()?.kept_spans_by(rule, keep).map(Arc::unwrap_or_clone);
+            keep.as_ref().map(of).transpose()
         };
-        let (own, peers) = (host.ledger.store().keep(), self.peers.as_ref());
-        progress.limit_to(spans(own)?, spans(peers)?);
+        Ok([spans(KeepRule::Narrow, &self.own)?, spans(self.peers_rule, &self.peers)?])
+    }
+
+    fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
+        let [kept_here, kept_by_peer] = self.spans(host)?;
+        progress.limit_to(kept_here, kept_by_peer);
+        let (own, peers) = (self.own.as_ref(), self.peers.as_ref());
         progress.peer_lacks_scope = !Keep::covers(peers, own);
         progress.each_lacks_scope = progress.peer_lacks_scope && !Keep::covers(own, peers);
         Ok(())

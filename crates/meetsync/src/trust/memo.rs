@@ -12,16 +12,14 @@ use quick_cache::sync::Cache;
 
 use super::InForce;
 use super::bulletins::NewestBulletins;
-use super::kept::KeptSpans;
+use super::kept::KeptMemos;
 use crate::fact::Scope;
-use crate::store::{Generation, Keep, Position, View};
+use crate::store::{Generation, Position, View};
 
 /// Reading more of the log than this costs about as much as searching again.
 const MAX_LOG_BYTES: u64 = 3 << 20;
 /// A flood that is spread over more teams than this is small in each.
 const MAX_TEAMS: usize = 128;
-/// A device's own, and those of its usual peers.
-const MAX_KEEPS: usize = 32;
 
 /// Enough for 2,500 teams of 16.
 const IN_FORCE_BYTES: u64 = 2 << 20;
@@ -42,7 +40,7 @@ pub struct Memos {
     pub(super) bulletins: NewestBulletins,
     pub(super) in_force: Cache<Scope, CachedRoster, ByMembers>,
     pub rosters: Cache<Scope, Box<Search>>,
-    pub(super) kept: Cache<Keep, KeptSpans>,
+    pub(super) kept: KeptMemos,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
     /// The same for the unsettled conflicts.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
@@ -54,7 +52,7 @@ impl Default for Memos {
             bulletins: NewestBulletins::default(),
             in_force: Cache::with_weighter(1, IN_FORCE_BYTES, ByMembers),
             rosters: Cache::new(MAX_TEAMS),
-            kept: Cache::new(MAX_KEEPS),
+            kept: KeptMemos::default(),
             conflict_free: Mutex::default(),
             undisputed: Mutex::default(),
         }

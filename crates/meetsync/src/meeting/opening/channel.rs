@@ -85,6 +85,9 @@ impl Offer {
     /// The sender can take up again the subtrees that were left out for their late facts.
     pub const SWEEPS_CHANGED: u32 = 1 << 8;
 
+    /// The sender is partial, and never keeps the whole subtree of a root.
+    pub const KEEPS_NARROWLY: u32 = 1 << 11;
+
     const FEATURE_BITS: u32 = 12;
 
     /// The usual offer, from a program of that build.
@@ -249,6 +252,10 @@ impl Channel {
 
     pub(in crate::meeting) fn is_peer_partial(&self) -> bool {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::PARTIAL != 0)
+    }
+
+    pub(in crate::meeting) fn does_peer_keep_narrowly(&self) -> bool {
+        self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::KEEPS_NARROWLY != 0)
     }
 
     pub(in crate::meeting) fn both_offer(&self, feature: u32) -> bool {

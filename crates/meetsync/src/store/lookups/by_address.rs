@@ -143,6 +143,19 @@ impl View {
         Ok(self.items_passing(span, most, usize::MAX)?.expect("the steps are unlimited"))
     }
 
+    /// Where the facts of `span` are that lie from `start` on in the log, given that there are `count` and none is cut off.
+    /// They are in the newest tables, so the others are seldom read.
+    pub(crate) fn positions_from(&self, span: &Span, start: Position, count: u64) -> Result<Vec<Position>> {
+        let mut found = std::collections::BTreeSet::new();
+        if count > 0 {
+            self.index.visit_newest(&address::trimmed(span), |_, Posting { at, state, .. }| {
+                found.extend((at >= start && state == ItemState::Live).then_some(at));
+                if (found.len() as u64) < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+        }
+        Ok(found.into_iter().collect())
+    }
+
     /// Where the first facts of `span` are, cut off or not. One may be listed twice.
     pub fn positions_ever_in(&self, span: &Span, most: usize) -> Result<Vec<Position>> {
         let (mut scan, mut positions) = (self.index.scan_items(&span.start)?, Vec::new());

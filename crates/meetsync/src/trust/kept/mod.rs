@@ -1,21 +1,50 @@
 //! What a partial store keeps. It follows from the scopes and from the admins and devices, which every device holds, so
 //! both sides of a meeting can work it out.
 
-use std::collections::BTreeSet;
+mod enrolled;
+
 use std::sync::Arc;
 
+use quick_cache::sync::Cache;
+
 use super::Trust;
-use crate::fact::{Body, Fact, Key, Role, Scope};
+use crate::fact::{Body, Fact, Role, Scope};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Digest;
 use crate::store::{Keep, Result, Subtree};
+use enrolled::EnrolledCache;
 
-/// A root's budget of keys is that of so many admins. It bounds the spans, and with the second figure the work.
-const ADMINS_PER_ROOT: usize = 16;
+/// An admin may have enrolled so many members in all for each key of its budget. That bounds the work and the memory.
 const READS_PER_KEY: usize = 32;
+/// Under the earlier rule, a root's budget of keys is that of so many admins.
+const ADMINS_PER_ROOT: usize = 16;
+/// A device's own, and those of its usual peers.
+const MAX_KEEPS: usize = 32;
+
+/// When an admin above a kept scope has so many keys there that its whole subtree is kept.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum KeepRule {
+    /// Only an admin whose scope is narrower than the network, beyond the cap `kept_keys`.
+    #[default]
+    Narrow,
+    /// Any admin, even a root, beyond the cap `kept_subtrees`. It is only for working out what a peer keeps that still
+    /// goes by it.
+    Earlier,
+}
+
+pub(super) struct KeptMemos {
+    spans: Cache<(Keep, KeepRule), KeptSpans>,
+    enrolled: EnrolledCache,
+}
+
+impl Default for KeptMemos {
+    fn default() -> Self {
+        Self { spans: Cache::new(MAX_KEEPS), enrolled: EnrolledCache::default() }
+    }
+}
 
 #[derive(Clone)]
-pub(super) struct KeptSpans {
+struct KeptSpans {
     /// A fingerprint of the admins and devices that they were worked out from.
     members: [u8; 16],
     spans: Arc<Spans>,
@@ -37,55 +66,65 @@ impl Trust<'_> {
     /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that
     /// those above sign for it. Its own key plays no part, since that can change while the store stays.
     pub(crate) fn kept_spans(&self, keep: &Keep) -> Result<Arc<Spans>> {
-        Ok(self.work_out_kept(keep)?.spans)
+        self.kept_spans_by(KeepRule::Narrow, keep)
+    }
+
+    pub(crate) fn kept_spans_by(&self, rule: KeepRule, keep: &Keep) -> Result<Arc<Spans>> {
+        Ok(self.work_out_kept(rule, keep)?.spans)
     }
 
     /// Whether any of `span` is not kept, or only for a subtree's size. The device may never have caught up on that.
     pub(crate) fn is_beyond_scopes(&self, keep: &Keep, span: &Span) -> Result<bool> {
-        let kept = self.work_out_kept(keep)?;
+        let kept = self.work_out_kept(KeepRule::Narrow, keep)?;
         Ok(kept.for_size.overlaps(span) || kept.spans.gaps(span).next().is_some())
     }
 
-    fn work_out_kept(&self, keep: &Keep) -> Result<KeptSpans> {
+    fn work_out_kept(&self, rule: KeepRule, keep: &Keep) -> Result<KeptSpans> {
         let members = self.view.sum(&address::members(), &Digest::default())?.fingerprint(&[0; 32]);
-        if let Some(known) = self.memos.kept.get(keep).filter(|known| known.members == members) {
+        let (memo, name) = (&self.memos.kept.spans, (keep.clone(), rule));
+        if let Some(known) = memo.get(&name).filter(|known| known.members == members) {
             return Ok(known);
         }
         let (mut spans, mut large) = (Spans::from_iter([address::members()]), Vec::new());
+        let budget = (rule == KeepRule::Earlier).then(|| self.view.caps().kept_subtrees * ADMINS_PER_ROOT);
         for root in self.roots() {
             if !self.is_revoked(root)? {
-                let budget = self.view.caps().kept_subtrees * ADMINS_PER_ROOT;
-                spans.extend(self.kept_below(
-                    keep,
-                    &Subtree::from_iter([*root]),
-                    &Scope::ALL,
-                    budget,
-                    &mut large,
-                )?);
+                let root = Subtree::from_iter([*root]);
+                spans.extend(self.kept_below(rule, keep, &root, &Scope::ALL, budget, &mut large)?);
             }
         }
         let for_size =
             large.iter().flat_map(address::below).filter(|span| Tier::of(&span.start) > Tier::Members);
         let kept = KeptSpans { members, spans: Arc::new(spans), for_size: Arc::new(for_size.collect()) };
-        self.memos.kept.insert(keep.clone(), kept.clone());
+        memo.insert(name, kept.clone());
         Ok(kept)
     }
 
-    /// For an admin whose `scope` lies above a kept one. If it has too many keys there, it is `large`, and kept whole. So its
-    /// thief can cost the device disk, as it can any other, but hides nothing from it.
+    /// For an admin whose `scope` lies above a kept one. If it has more keys there than its `budget`, it is `large`, and kept
+    /// whole. So its thief can cost the device disk, as it can any other, but hides nothing from it.
     ///
-    /// Revoked keys count too, and the `budget` of keys is shared out evenly. So no further fact makes a live one unkept.
+    /// An admin of the whole network has no budget, since its subtree may be all there is. Its thief adds two spans with
+    /// each key, but could stop every answer anyway.
+    ///
+    /// Revoked keys count too, and a budget is shared out evenly. So no further fact makes a live one unkept.
     fn kept_below(
         &self,
+        rule: KeepRule,
         keep: &Keep,
         admin: &Subtree,
         scope: &Scope,
-        budget: usize,
+        budget: Option<usize>,
         large: &mut Vec<Subtree>,
     ) -> Result<Vec<Span>> {
-        let most = budget.min(self.view.caps().kept_subtrees);
-        let children = self.children_towards(keep, admin, budget * READS_PER_KEY)?;
-        let Some(children) = children.filter(|children| children.len() <= most) else {
+        let caps = self.view.caps();
+        let budget = budget.or((*scope != Scope::ALL).then_some(caps.kept_keys));
+        let reads = budget.map_or(u64::MAX, |keys| (keys * READS_PER_KEY) as u64);
+        let fits = |keys: usize| {
+            budget.is_none_or(|budget| keys <= budget)
+                && (rule == KeepRule::Narrow || keys <= caps.kept_subtrees)
+        };
+        let children = self.memos.kept.enrolled.towards(&self.view, admin, keep, reads)?;
+        let Some(children) = children.filter(|children| fits(children.len())) else {
             large.push(admin.clone());
             return Ok(address::below(admin).into());
         };
@@ -94,44 +133,16 @@ impl Trust<'_> {
         // Its bulletins.
         spans.push(address::notices_and_unknown(admin));
         let above = children.iter().filter(|(_, scope)| !keep.holds(scope)).count();
+        let share = budget.map(|keys| (keys - children.len()) / above.max(1));
         for (key, scope) in &children {
             let child = admin.child(*key);
             match keep.holds(scope) {
                 _ if self.is_revoked(key)? => {}
                 true => spans.extend(address::below(&child)),
-                false => spans.extend(self.kept_below(
-                    keep,
-                    &child,
-                    scope,
-                    (budget - children.len()) / above,
-                    large,
-                )?),
+                false => spans.extend(self.kept_below(rule, keep, &child, scope, share, large)?),
             }
         }
         Ok(spans)
-    }
-
-    /// The members that `admin` has enrolled within a kept scope, and the admins above one. `None` if it takes more `reads`.
-    fn children_towards(
-        &self,
-        keep: &Keep,
-        admin: &Subtree,
-        reads: usize,
-    ) -> Result<Option<BTreeSet<(Key, Scope)>>> {
-        let slots =
-            Tier::Members.slots(admin, Role::Admin).start..Tier::Members.slots(admin, Role::Device).end;
-        let (items, mut children) = (self.view.items(&slots, reads + 1)?, BTreeSet::new());
-        if items.len() > reads {
-            return Ok(None);
-        }
-        for item in items {
-            let fact = self.view.read(item.at)?.fact;
-            let Some(child) = fact.as_enrollment() else { continue };
-            let is_above =
-                child.role == Role::Admin && keep.scopes().iter().any(|kept| child.scope.holds(kept));
-            children.extend((is_above || keep.holds(&child.scope)).then(|| (child.key, child.scope.clone())));
-        }
-        Ok(Some(children))
     }
 }
 

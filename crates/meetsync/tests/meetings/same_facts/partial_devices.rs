@@ -352,7 +352,7 @@ fn its_allowances_are_those_of_the_largest_network() {
 fn a_coordinator_with_too_many_keys_in_the_scope_is_kept_whole_and_nobody_else() {
     both_ways(|order| {
         let net = Network::new();
-        let (team, caps) = (&net.teams[0], Caps { kept_subtrees: 8, ..settings().caps });
+        let (team, caps) = (&net.teams[0], Caps { kept_keys: 8, ..settings().caps });
         let puppets: Vec<Member> = (0..20).map(|_| net.admin(&net.coordinators[0], "r0/t0")).collect();
         let (region, foreign) = (net.filler_in(3..4, 20), net.filler_in(1..3, 20));
         let depot =
