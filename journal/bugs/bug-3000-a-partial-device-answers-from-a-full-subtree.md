@@ -1,6 +1,6 @@
 # Bug 3000: a partial device allowed a removed member where whole devices had no room
 
-Status: open (wrong yes). A device that keeps one team answers on another such device's word, although a root has called their region full.
+Status: fixed
 
 **Found by** an independent check of the core. **Fixed.**
 
@@ -34,4 +34,10 @@ A device that keeps one team still answers on the word of another such device, a
 
 **An independent check of those histories,** by reading: they hold for a witness outside the region's chain. They do not cover a root or that coordinator, whose thief could stop the team anyway.
 
-That case is open, with the marked test `so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full`. A fix would let a root's word overrule a later witness's, and needs a rule for when that ends. It was not built.
+## A key above the subtree is believed
+
+So a witness that calls its own subtree full, or one below it, overrules every other witness for the teams there, for as long as its agreement counts. That is one period, and ends at once if that key is revoked or cut off. Only the same witness's later word ends it sooner: another key above may hold too little to know. The note at rest keeps the word even where the agreement's spans do not fit.
+
+A second opinion asked that a tablet which calls its own subtree full stop no team. It does not, since the subtree must hold an admin of the team.
+
+It costs refusals for up to one period after a raise, on a phone that heard that key and does not meet it again. The tests are `so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full` and `no_room/called_full.rs`.
