@@ -21,7 +21,7 @@ pub(in crate::device) fn install(
     seed: &[u8; 32],
 ) -> Option<Arc<Ballast>> {
     let wait = match (settings.disk_ballast_bytes, platform.disk.path()) {
-        (None | Some(0), None) => return None,
+        (None, None) => return None,
         (None, Some(folder)) => FROM_AGE.saturating_sub(Store::age_in(folder)),
         (Some(_), _) => Duration::ZERO,
     };

@@ -110,10 +110,11 @@ fn some_bytes(number: u32) -> [u8; 32] {
 #[test]
 fn a_compaction_does_not_use_it_up() {
     let disk = FaultyDisk::default();
-    let phone = on_a_full_disk(&disk).holding(&Vec::from_iter((0..1000).map(enrollment)));
+    let phone = on_a_full_disk(&disk).holding(&super::history(200).1);
     phone.tidy();
     let before = ballast_bytes(&disk);
-    assert!(matches!(phone.compact(&mut |_, _| {}), Err(Error::Disk(DiskError::Full))));
+    let compacted = phone.compact(&mut |_, _| {}).map(drop);
+    assert!(matches!(compacted, Err(Error::Disk(DiskError::Full))), "{compacted:?}");
     assert_eq!(ballast_bytes(&disk), before);
 }
 

@@ -103,12 +103,15 @@ fn where_no_digest_ever_matches_it_narrows_down_to_single_keys_and_then_finishes
 }
 
 #[test]
-fn with_a_full_disk_it_gives_up_at_the_first_failure_and_says_why() {
+fn with_a_full_disk_it_divides_only_the_members_and_those_within_a_budget_and_says_why() {
     let net = Network::new();
     let mut call = following(&net, &[], settings());
     call.say([Message::Ack { messages: 0, failed: List(vec![]), full: List(vec![Default::default()]) }]);
-    follow(&mut call, 1000, |ask| false_list(ask.id, vec![]));
-    assert!(asks(&call).count() <= 4, "{} questions", asks(&call).count());
+    follow(&mut call, 20_000, |ask| false_list(ask.id, vec![]));
+    let is_of_members = |ask: &&Ask| Tier::of(&ask.span.resolve().unwrap().start) <= Tier::Members;
+    let (all, of_members) = (asks(&call).count(), asks(&call).filter(is_of_members).count());
+    assert!(all - of_members <= 2 && of_members <= 600, "{all} questions, {of_members} about members");
+    assert!(matches!(call.heard.last(), Some(Message::Finished)));
     call.say([Message::Finished]).listen();
     assert_ended_because(call.session.finish(), "a disk is full");
 }
