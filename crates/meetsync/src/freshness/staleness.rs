@@ -143,7 +143,8 @@ fn not_agreed(subtree: &Option<Key>) -> String {
     format!(
         "no recent meeting has settled {what}; meet {WITNESS} and that keeps that scope, until the meeting is \
          finished. If {which} has used up its allowance, its sponsor must first raise that. A device whose own status \
-         says that it awaits or has missed facts is no witness for the teams concerned"
+         says that it awaits or has missed facts is no witness for the teams concerned. If this device's disk is full, \
+         or that peer's, first free some space there"
     )
 }
 

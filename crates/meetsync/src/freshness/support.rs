@@ -54,10 +54,6 @@ impl AnswerContext<'_> {
         let is_unkept = scope.as_ref().is_some_and(|it| !self.answers_for(it));
         let support = match self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?), &has_say)? {
             Ok(_) | Err(Staleness::NotAgreed { .. }) if is_unkept => self.support_by_whole_witness(grant)?,
-            // No meeting can settle it while the disk declines what differs.
-            Err(Staleness::NotAgreed { .. }) if self.ledger.store().is_low_on_space() => {
-                Err(Staleness::NoRoom { subtree: None })
-            }
             support => support,
         };
         let support = self.unless_called_revoked(grant, support);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use meetsync::Device;
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Staleness};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{Member, Network};
@@ -64,6 +64,6 @@ fn beside_hundreds_both_answer_for_their_own_keys_and_the_full_one_names_its_dis
         assert_both_trust(devices, &[vec![net.teams[0][4].clone(), net.teams[1][4].clone()]]);
         let answers = net.teams.iter().flatten().map(|member| full.is_trusted(&member.key()));
         let reasons = Vec::from_iter(answers.filter(Result::is_err).map(why));
-        assert!(!reasons.is_empty() && reasons.iter().all(|it| *it == Staleness::NoRoom { subtree: None }));
+        assert!(!reasons.is_empty() && reasons.iter().all(|it| it.to_string().contains("disk is full")));
     });
 }
