@@ -78,6 +78,10 @@ impl Clock for OneBoot {
     fn boot(&self) -> Option<Vec<u8>> {
         Some(Vec::new())
     }
+
+    fn may_have_expired(&self, _: &[u8; 32]) -> bool {
+        false
+    }
 }
 
 #[test]
