@@ -52,7 +52,7 @@ The first design handed one mark from process to process. An independent check p
 | confirmed | The call exists from API 30, takes 128 bytes, and a later process reads them from the record of this one's death. The system keeps them in its own memory, and not on the app's disk |
 | against us | The reference says that it is meant only for analysing an app's health, and that excessive calls may be throttled with an exception. So we call it once in a process, and once more in an outage |
 | against us | The source files a record on a background thread, and sorts records by the time of day. So the latest may be missing or misplaced. That costs a meeting, and gives a yes only if the last process could change no file in all its life |
-| not confirmed | How many calls are too many. That a write counts once the system has decided to kill the process. That makers' systems keep these records. **Nothing was run on Android, and the Kotlin class was not compiled against it** |
+| not confirmed | How many calls are too many. That a write counts once the system has decided to kill the process. That makers' systems keep these records. **Nothing was run on Android, and the Kotlin class was compiled only against stand-ins for three of its classes** |
 
 So it is no guarantee, and the design needs none for a missing, foreign or unwritten mark: each costs a meeting.
 
