@@ -47,4 +47,6 @@ So the marked test, which demanded all 600 whole, is replaced. The new one deman
 
 **What is left.** In one history the carrier's further revocations are of keys that the store trusts, and in the other they are a thief's junk. A device that cannot read its store sees the same bytes, and has no room for all. The marked test is `so_it_is_beyond_the_carriers_share_of_the_home`. A call fetches 256 at most, so more take several calls. A carrier of the last release serves none.
 
+On real daemons with 900 revocations (`test_fetched_in_repair.py`), the last release says yes for 420 keys after the repair, and this one for none. If either side runs the last release, the meetings end as before, and the 420 remain.
+
 **Cost.** A fetched key is refused where it could have been denied, until the first meeting with a holder. If very many are doubted, their subtrees are widened, and the device is no witness for those meanwhile. A meeting with a device under repair has up to 64 KB of names more, if the carrier holds more than its final revocations.
