@@ -1,6 +1,6 @@
 # Bug 496: a peer that is refused for a dropped revocation goes on saying yes
 
-Status: open (wrong yes). A peer that has only a revoked key's name cannot prove its refusal, so that device goes on saying yes.
+Status: limit A. A peer's disk is so full that it has kept only the name of a revoked key, and that peer is not above the key. It refuses the revoked device, cannot prove why, and that device goes on answering until its period ends or it meets a holder of the revocation. A stolen tablet can send the same bytes, and could stop answers anywhere if they were believed.
 
 **Found by:** reading the code, during the fix of bug 493.
 
@@ -45,7 +45,7 @@ It does not cover a root, coordinator or admin that has only a name for a key be
 
 ## A refuser above the device
 
-**Tried, and undone** ([the patch](bug-496-believe-a-key-above.patch)). With it, a refusal without proof ends a device's agreements if it comes from a key above it on a live chain. That key could revoke it, so its thief gains nothing. `nor_does_one_whose_name_is_kept_by_a_key_above_it` failed before.
+**Tried, and undone** at first. With it, a refusal without proof ends a device's agreements if it comes from a key above it on a live chain. That key could revoke it, so its thief gains nothing. `nor_does_one_whose_name_is_kept_by_a_key_above_it` failed before.
 It costs no byte. An honest key says that only to a device that has fallen.
 
 It broke the rule that a refusal counts only if revocations bear it out. The simulator's `Lapse` failed in `--resuming` seed 41, which CI runs, and in seeds 7301781 (`--bulletins`) and 7302653 (`--at-home`). The device's refusals there looked right, so the judge would have had to learn a new excuse, and no time was left for a check of one.
@@ -53,3 +53,10 @@ It broke the rule that a refusal counts only if revocations bear it out. The sim
 **Even with it,** the bug stays open for any other refuser, by the two histories above. The device also answers again after a later meeting with a witness that has not heard, since it has no revocation to keep.
 
 **An independent check** of the patch on real daemons had a tablet meet its sponsor, each dialing in turn. The sponsor was full, damaged, wiped, put back, partial, on 0.2.0 or 0.1.0, or revoked after a handover. No answer ended. The refusal for a bare name was not run.
+
+## The patch is applied
+
+A refusal without proof now ends a device's agreements if it comes from a key above it on a live chain. The patch's file is gone. One condition was added: a peer of another protocol version refuses everybody in that form, so its refusal does not count.
+
+Both of the simulator's judges allow an answer to end after such a refusal, and after no other. They check for themselves that the sender is above the device. The three seeds named above pass.
+`nor_does_one_whose_name_is_kept_by_a_key_above_it` fails without the fix. The marked test is for a refuser of another team, which the two histories above cover.

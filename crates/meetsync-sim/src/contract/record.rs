@@ -204,6 +204,12 @@ impl Record {
         self.has_dropped_names = true;
     }
 
+    /// A key above it has said that it has fallen. That key could revoke it, so its word may end the answers so far.
+    pub fn disowned(&mut self) {
+        self.recorder.count("refused without proof by a key above");
+        self.upsets += 1;
+    }
+
     pub fn interrupted(&mut self) {
         (self.was_interrupted, self.upsets) = (true, self.upsets + 1);
     }

@@ -99,6 +99,10 @@ impl Link {
         if end.traffic.is_refused {
             node.observer.note_refusal(&end.at_start.model);
         }
+        if end.traffic.is_disowned {
+            node.observer.allow_lapse();
+            node.record.disowned();
+        }
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
         let full = node.observer.full_since(end.at_start.calls);

@@ -30,6 +30,8 @@ pub struct Traffic {
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
     pub is_refused: bool,
+    /// A key above it on a live chain has refused it as fallen, and has shown no revocation.
+    pub is_disowned: bool,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
@@ -125,6 +127,11 @@ impl Link {
             }
         }
         end.traffic.is_refused |= matches!(message, Message::Refuse { .. });
+        if matches!(message, Message::Refuse { revocation, listening: true } if revocation.is_empty()) {
+            let own = nodes[end.node].member.key();
+            let is_above = |held: &Model| held.live_grants(own).any(|grant| grant.above.contains(&peer));
+            end.traffic.is_disowned |= is_above(&end.at_start.model) || is_above(&held[1]);
+        }
         if let Message::Hearsay(hearsay) = message {
             end.traffic.hearsay = Some(hearsay.clone());
             let observer = &mut nodes[end.node].observer;

@@ -11,6 +11,7 @@ use crate::trust::Trust;
 impl Device {
     /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
     /// kept its other revocations to itself. So no earlier agreement may answer, even once another chain admits the device.
+    /// A key above the device needs no proof, since it could as well have revoked it.
     pub(in crate::device) fn note_refusal(&self, own: &OwnChains) {
         let ends_up_to = || -> Result<Option<Duration>, Error> {
             let (trust, declined) = (self.trust()?, self.0.ledger.doubts());
@@ -23,7 +24,7 @@ impl Device {
                     return Ok(Some(own.as_of));
                 }
             }
-            Ok(None)
+            Ok(own.is_disowned.then_some(own.as_of))
         };
         if let Some(time) = ends_up_to().unwrap_or(Some(Duration::MAX)) {
             self.0.agreements.lock().end_up_to(time);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::admission;
+use crate::fact::Key;
 use crate::meeting::message::Message;
 use crate::meeting::{Host, Result};
 use crate::store::Subtree;
@@ -13,6 +14,8 @@ use crate::trust::Grant;
 pub struct OwnChains {
     pub chains: Vec<Subtree>,
     pub as_of: Duration,
+    /// A key on one of them has refused this device as fallen, without proof. It could as well have revoked it.
+    pub is_disowned: bool,
 }
 
 #[derive(Default)]
@@ -51,8 +54,11 @@ impl OwnStanding {
     }
 
     /// The chains that a refusal's revocation cuts. It does not fail, since the revocation must still reach the home.
-    pub fn chains_cut_by(&mut self, host: &Host, revocation: &[u8]) -> OwnChains {
+    pub fn chains_cut_by(&mut self, host: &Host, revocation: &[u8], refuser: Option<Key>) -> OwnChains {
         let mut own = self.chains(host).unwrap_or_default();
+        let is_above =
+            |key| key != host.link_key.owner() && own.chains.iter().any(|chain| chain.contains(&key));
+        own.is_disowned = revocation.is_empty() && refuser.is_some_and(is_above);
         admission::keep_those_cut_by(host, revocation, &mut own.chains);
         own
     }
@@ -70,8 +76,11 @@ impl OwnStanding {
     fn chains(&mut self, host: &Host) -> Result<OwnChains> {
         if self.chains.is_none() {
             let grants = admission::sound_grants(host, &host.ledger.trust()?)?;
-            self.chains =
-                Some(OwnChains { chains: grants.iter().map(Grant::subtree).collect(), as_of: host.now });
+            self.chains = Some(OwnChains {
+                chains: grants.iter().map(Grant::subtree).collect(),
+                as_of: host.now,
+                is_disowned: false,
+            });
         }
         Ok(self.chains.clone().unwrap_or_default())
     }

@@ -168,20 +168,34 @@ fn a_peer_whose_revocation_came_to_a_full_disk_behind_300_gives_no_yes() {
     assert_no_yes(&tablet, &net.teams[0][4]);
 }
 
-/// The home has no room either, and keeps only the key's name.
+/// The refuser's home has no room either, and keeps only the key's name.
+fn assert_no_yes_after_refusal_for_a_name(net: &Network, refuser: &Member) {
+    both_ways(|order| {
+        let (tablet, disk) = (fresh_tablet(net, &[]), Arc::<FaultyDisk>::default());
+        drop(net.device_on(disk.clone(), refuser, &[]));
+        let mut settings = meetsync_testkit::network::settings();
+        settings.caps.home_bytes = 0;
+        let depot = net.restart(disk.clone(), refuser, settings);
+        disk.fill_up();
+        depot.add_facts(&[net.revoke(&net.teams[0][0], &net.teams[0][4])]).ok();
+        refuse(order([&tablet, &depot]));
+        assert_no_yes(&tablet, &net.teams[0][4]);
+    });
+}
+
 #[test]
 #[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 496.
 fn nor_does_one_whose_revocation_left_only_a_name() {
     let net = Network::new();
-    let (tablet, (depot, disk)) = (fresh_tablet(&net, &[]), depot_on(&net, &[]));
-    drop(depot);
-    let mut settings = meetsync_testkit::network::settings();
-    settings.caps.home_bytes = 0;
-    let depot = net.restart(disk.clone(), &net.teams[23][4], settings);
-    disk.fill_up();
-    depot.add_facts(&[net.revoke(&net.teams[0][0], &net.teams[0][4])]).ok();
-    refuse([&tablet, &depot]);
-    assert_no_yes(&tablet, &net.teams[0][4]);
+    assert_no_yes_after_refusal_for_a_name(&net, &net.teams[23][4]);
+}
+
+#[test]
+fn nor_does_one_whose_name_is_kept_by_a_key_above_it() {
+    let net = Network::new();
+    for refuser in [&net.teams[0][0], &net.root] {
+        assert_no_yes_after_refusal_for_a_name(&net, refuser);
+    }
 }
 
 /// A thief can say all that a depot says which has only the name of a key.
@@ -192,6 +206,17 @@ fn a_thiefs_refusal_without_proof_ends_no_agreement() {
     let refusal = Message::Refuse { revocation: Default::default(), listening: true };
     Call::new(&net.teams[3][4], Side::Listener, &tablet).say([refusal]).listen();
     assert!(says_yes(&tablet, &net.teams[5][4]));
+}
+
+#[test]
+fn nor_does_that_of_a_teammate_or_of_a_sponsor_that_takes_it_for_a_stranger() {
+    let net = Network::new();
+    for (refuser, listening) in [(&net.teams[0][3], true), (&net.teams[0][0], false)] {
+        let tablet = fresh_tablet(&net, &[]);
+        let refusal = Message::Refuse { revocation: Default::default(), listening };
+        Call::new(refuser, Side::Listener, &tablet).say([refusal]).listen();
+        assert!(says_yes(&tablet, &net.teams[5][4]));
+    }
 }
 
 #[test]
