@@ -44,6 +44,26 @@ An independent check then attacked the amended rule, also by reading, and let it
 - **A cut between the decline and the acknowledgement?** A meeting that ends takes its workers' results first, which notes the peer. After a kill at that point nobody was told to hold back, as in any meeting that is cut.
 - **A carrier that keeps fewer scopes when it returns** has dropped what it held back, as one that was wiped has.
 
+## What it costs
+
+The simulator ran the same seeds on 077a285c and with the gap alone. Their stories part at the first write of the gap's file, so the totals differ for other reasons too. Most of its refusals are those of devices that have just started or lost their past.
+
+| seeds | disks filled | answers, before and after | all refusals, before and after | `facts_missed` with a peer, and without | `fact_awaited`, before and after | periods waited at the end, before and after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 to 199 | 100 | 256,727 and 263,184 | 630,507 and 637,602 | 192 and 280 | 450 and 460 | 13 and 22 |
+| 0 to 299, `--wide-damage` | 153 | 346,243 and 354,456 | 934,527 and 945,119 | 223 and 412 | 675 and 679 | 19 and 33 |
+| 0 to 299, `--at-home` | 754 | 495,569 and 500,456 | 1,281,578 and 1,286,610 | 394 and 660 | 3,583 and 2,806 | 44 and 54 |
+
+So the new reason refuses 0.18 to 0.21 questions for each 100 that are answered. The neighbours' refusals are not told apart from other `not_agreed`, which changed by under 3%. These runs came before the first wrong guess below was mended.
+Refusals as `no_room` for the disk rose from 2,388 to 5,228 in the first row, and did not change in the third. Three seeds account for the rise. The two that were read have disks that fail or stay full while questions are asked, and it was not traced further.
+The larger cost is time: 109 of the 800 runs had to wait a period once their faults had ended, where 76 did before.
+
+On the wire it costs about 50 bytes in each meeting while a gap is open. The file is written once for each peer that is told, and 64 times a period while the time runs.
+
+## The judges
+
+Both of the simulator's judges demand the refusal, and an answer once the carrier is back or a period has passed. `planted.toml` has one bug for each of the three. The history checker demands the same of real daemons.
+
 ## What is left
 
 - **A carrier that has forgotten.** If it was wiped and has caught up again, or was restored whole, it cannot know what it held back. Its meeting closes the gap, which is limit C on that carrier. The rosters that the device has seen are still awaited by name.

@@ -1,0 +1,24 @@
+//! A peer holds facts back from a full disk.
+
+use super::*;
+
+/// The disk takes no write, so the device starts again without the name of the roster.
+#[test]
+fn a_roster_that_a_full_disk_has_missed_is_waited_for_and_then_answered_from() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?, script.node("root-2")?];
+    let question = Question::Roster(scope("north/a"));
+    nodes[0].add(&[script.roster("root-0", 1)])?;
+    nodes[1].disk.leave_free(0);
+    script.meet(&mut nodes, |_| Ok(()))?;
+    nodes[1].stop(DiskFault::Kill);
+    nodes[1].disk.make_room();
+    nodes[1].start(Device::open)?;
+    script.meet(&mut nodes[1..], |_| Ok(()))?;
+    nodes[1].ask(&question)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    script.env.time.advance(nodes[1].settings.stale_after);
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(nodes[1].ask(&question)?);
+    Ok(())
+}
