@@ -1,6 +1,6 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
-Status: open (wrong yes). Past 256 by one signer, a revocation that a full subtree had no place for stops a yes for only one period.
+Status: open (wrong yes). One sponsor has over 256 revoked keys in a subtree that is full both on a device and on the only carrier that it meets. The carrier sends only a few of those revocations, and the device refuses the other keys for one period after the allowance is raised. If their enrollments then come from a peer that has not heard, it trusts them. After raising an allowance, let the device meet a peer that has the revocations.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -109,3 +109,21 @@ Where it still awaits earlier names it asks for only eight in a meeting, or a th
 **Left.** Beyond 256 by one signer, and for keys that are not named, the wait still ends by time. `nor_beyond_the_room_for_quiet_revocations` is marked. That is [bug 13's bound](bug-13-revocations-left-behind.md#what-is-left): a thief can revoke more keys than any room has bits, so two such sets leave the device in one state. Some key is in only one, and is an honest new key in the other history, where a refusal for good would strand it.
 
 **An independent check of that argument,** by reading: it shows that some bound is forced, but not this case. The marked test has 400 revocations, and room for all after the raise. One that is verified and has no place also proves that its signer has revoked more than fit, so a longer wait would fall only on that signer's subtree.
+
+## A revocation that was seen is never given up
+
+**Partly fixed.** A verified revocation that a full subtree has no place for now gets an entry of its own, which has no timer (`Evidence::Lasting` in `ingest/awaited.rs`).
+
+- Up to 256 of them for one sponsor are kept by name. That refuses only keys which are revoked.
+- Beyond that, the device refuses the keys that arrive later below that sponsor. This ends when the sponsor is revoked or rescued, or by `declare-current --handed-in-again`. It takes over 256 keys that this sponsor has really enrolled, and that are really revoked. A stolen tablet cannot bring that about for its admin, unless it is the guardian of as many teammates.
+- A name in a peer's account is now fetched the first time that it is heard, so that a claim becomes a proof. Before, only eight were tried once anything was awaited.
+
+**A simpler rule was rejected:** that every wait below a sponsor lasts once one revocation there has had no place. Two thieves could use up a team's room for quiet revocations, and a liar could then name 257 keys. The honest admin's new keys would wait for good.
+For the same reason, over 64 sponsors still merge into a wait that ends by time, and so does a wait that a full disk has caused. An independent check of the rule, by reading, let it stand.
+
+**A wrong guess.** At first the status named such a wait before other reasons. In `--resuming` seed 8100030 that hid `unconfirmed` for good, which has a cure. It now comes last.
+
+**Tests.** `nor_beyond_the_room_for_quiet_revocations` has lost its mark. `more_revocations_than_a_full_subtree_has_room_for_…` demanded that the wait ends by time, and now demands that it does not, and that the operator's word ends it.
+The marked test for a key under another sponsor now counts under [bug 13](bug-13-revocations-left-behind.md).
+
+**Open.** A carrier that is full itself, and has too many to name, sends only eight. The device then has only its word for the rest, and that wait ends by time. Fetching more might end this too, and was not built. The marked test is `nor_if_a_full_carrier_has_too_many_to_name`.

@@ -108,11 +108,13 @@ impl AnswerContext<'_> {
         Ok(declined
             .or(self.doubted.first().map(unconfirmed))
             .or(self.support_for_all_kept()?.err())
-            .or(self.awaited(|fact| Ok(!fact.is_outdated(&self.trust)?))?)
+            .or(self.awaited(|fact| Ok(!fact.is_lasting() && !fact.is_outdated(&self.trust)?))?)
             .or(self.facts_missed())
             .or(self.any_enrolled_since()?)
             .or(self.suspects.first().map(unconfirmed))
             .or(self.any_warning_by_peer()?)
+            // It may stay for good, and must not hide a reason that has a cure.
+            .or(self.awaited(|fact| Ok(fact.is_lasting()))?)
             .or(view.keep().map(|_| Staleness::NotKept)))
     }
 

@@ -87,9 +87,10 @@ too many came to remember them all: give it them all, and then declare that they
         "it had no room for a roster or an enrollment that {signer:.8} signed, or for revocations below that key, or has \
          lost such a roster to damage, and may still lack it; if that key's allowance is used up, have its sponsor raise it \
          or revoke the key. Then meet a device that has the fact, or have an admin sign that roster anew, \
-         even if stale, and again until its version is above the missing one. If none has it, or the \
-         revocations were too many to name, it is given up after one period with room. But while a sector of its disk \
-         is unreadable, only a later version replaces a lost roster"
+         even if stale, and again until its version is above the missing one. If none has it, it is \
+         given up after one period with room. But while a sector of its disk is unreadable, only a later version \
+         replaces a lost roster. Nor does it give up revocations that it has seen: if the refusal stays, rescue \
+         {signer:.8} under a fresh key, or import them all and declare that they were handed in again"
     )]
     FactAwaited {
         /// The key that signed it.

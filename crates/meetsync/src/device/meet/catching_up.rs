@@ -43,7 +43,8 @@ impl Device {
     }
 
     /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
-    /// dropped. That ends the refusals where it dropped more than it could name. Where no confirmed device is left to
+    /// dropped. That ends the refusals where it, or a full subtree, dropped more than could be named.
+    /// Where no confirmed device is left to
     /// catch up from, it also lets a store that has noticed a loss be [declared current](Self::declare_current).
     ///
     /// It also ends [`Staleness::FactsMissed`], as the word that the device has been given every roster and admin that
@@ -58,6 +59,7 @@ impl Device {
             self.0.ledger.close_gap();
         }
         self.0.ledger.home.clear_alarm()?;
+        self.0.ledger.end_lasting_waits();
         if self.store().has_unmended_loss() {
             self.store().mark_loss_mended()?;
         }

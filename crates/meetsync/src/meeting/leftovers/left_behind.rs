@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::limits::MAX_CHAIN;
-use crate::ingest::{MAX_NAMED_KEYS, SAMPLE_FACTS};
+use crate::ingest::{Evidence, MAX_NAMED_KEYS, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::transfer::full::FullSubtrees;
@@ -132,7 +132,10 @@ impl LeftBehind {
         // A read that fails must not lose the note.
         let unplaced = keys_to_fetch(host, &without_room);
         let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
-        host.ledger.await_revocations(unnamed.into_iter().map(|subtree| (subtree, None)).chain(named))?;
+        host.ledger.await_revocations(
+            unnamed.into_iter().map(|subtree| (subtree, None)).chain(named),
+            Evidence::Passing,
+        )?;
 
         let (view, mut wanted) = (host.view()?, unplaced?);
         for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {
@@ -172,15 +175,15 @@ impl RevokedIn {
 }
 
 /// The keys to ask for among those `named` in full subtrees. A wait ends by time, but a quiet revocation stays.
-/// Where earlier names are still awaited, the room for those may be used up, so only a few are tried.
+/// Those that are awaited already may have found no room before, so only a few of them are tried again.
 fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<ShortId>> {
     let (view, mut keys, mut doubtful) = (host.view()?, Vec::new(), Vec::new());
     for (subtree, List(names)) in named {
-        let earlier =
-            host.ledger.awaited(&view, |it| Ok(it.is_of_revocations() && it.chain.holds(subtree)))?;
         for name in names {
-            let lacking = view.revoking_any(name)?.next().is_none().then_some(*name);
-            if earlier.is_some() { &mut doubtful } else { &mut keys }.extend(lacking);
+            if view.revoking_any(name)?.next().is_none() {
+                let earlier = host.ledger.awaited(&view, |it| Ok(it.is_revocation_of(subtree, name)))?;
+                if earlier.is_some() { &mut doubtful } else { &mut keys }.push(*name);
+            }
         }
     }
     let start = host.now.as_millis() as usize % doubtful.len().max(1);

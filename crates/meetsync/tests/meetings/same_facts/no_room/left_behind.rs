@@ -171,7 +171,41 @@ fn nor_if_the_carrier_dials_with_more() {
 }
 
 #[test]
-#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
 fn nor_beyond_the_room_for_quiet_revocations() {
     assert_eq!(trusted_after_the_wait(2), 0, "the wait has ended");
+}
+
+#[test]
+fn nor_beyond_the_room_for_their_names() {
+    assert_eq!([3, 4].map(trusted_after_the_wait), [0; 2]);
+}
+
+/// The carrier says only that they are too many to name, and sends a few.
+#[test]
+#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
+fn nor_if_a_full_carrier_has_too_many_to_name() {
+    let net = Network::new();
+    let (keys, groups) = revoked(&net, &net.teams[0][0], Role::Device, 300);
+    let [west, carrier] = both_full(&net, &[], &groups.concat());
+    carrier.meet(&west);
+    raise_and_hear(&net, &west, &enrollments(&keys));
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.hear(&enrollments(&keys));
+    assert_eq!(trusted(&west, &keys), 0, "the wait has ended");
+}
+
+/// Few revocations have had no place, so it waits for those keys alone, also beside a carrier's word of too many.
+#[test]
+fn a_wait_that_lasts_stops_no_key_that_is_not_revoked() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let [west, carrier] = both_full(&net, &[], &revoked(&net, admin, Role::Device, 300).1.concat());
+    carrier.meet(&west);
+    let ((keys, groups), new) = (revoked(&net, admin, Role::Device, 300), net.enroll(admin, Role::Device));
+    west.ledger().deliver(&groups, || ()).unwrap();
+    let all = [enrollments(&keys), vec![new.enrollment()]].concat();
+    raise_and_hear(&net, &west, &all);
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.hear(&all);
+    assert_eq!((trusted(&west, &keys), west.trusts(&new.key())), (0, Some(true)));
 }

@@ -126,6 +126,10 @@ fn more_revocations_than_a_full_subtree_has_room_for_leave_no_yes_and_stop_no_ot
 
     net.clock.advance(Duration::from_secs(25 * 3600));
     west.meet(&unaware);
+    assert!(keys.iter().all(|key| west.trusts(&key.key()) != Some(true)), "the wait has ended");
+    give(&west, &flood.concat());
+    west.declare_handed_in_again().unwrap();
+    west.meet(&unaware);
     assert_eq!((west.trusts(&later.key()), west.status().unwrap().partly_stale), (Some(true), None));
 }
 

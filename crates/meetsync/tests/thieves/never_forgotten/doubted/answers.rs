@@ -224,7 +224,7 @@ fn nor_does_one_of_a_hundred() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 3.
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 13.
 fn nor_does_one_that_was_passed_over_beyond_the_room_for_names() {
     assert_no_yes_under_another_sponsor_for(100, &[Room::Tiny]);
 }

@@ -99,7 +99,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return [
         "It had no room for a roster or an enrollment that ",
         keyLink(signer),
-        " signed, or for revocations below that key, or has lost such a roster to damage, and may still lack it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, or have an admin sign that roster anew, and again until its version is above the missing one. If the revocations were too many to name, this ends only after one period with room.",
+        " signed, or for revocations below that key, or has lost such a roster to damage, and may still lack it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, or have an admin sign that roster anew, and again until its version is above the missing one. If none has it, this ends after one period with room. It does not give up revocations that it has seen: if this stays, rescue that key under a fresh one, or import them all and run meetsync declare-current --handed-in-again.",
       ];
     case "facts_missed":
       if (!peer) return `Its disk has lost or declined facts that it cannot name, and that could change any team. If an import has failed, repeat it. ${HOW_A_GAP_ENDS}`;
