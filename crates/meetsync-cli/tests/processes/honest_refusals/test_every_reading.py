@@ -58,7 +58,8 @@ class EveryReading(TwoRegions):
         self.devices = {name: self.admin(name, "north/a") for name in ("whole", "compacted")}
         self.devices["partial"] = self.admin("partial", "north/a", keep="north/a")
         new = self.root.sponsor("new", "--role", "admin", "--scope", "north/a")
-        self.root.ok("revoke", admins[draw.choice(TEAMS)].key, "--yes")
+        self.fallen_team = draw.choice(TEAMS)
+        self.root.ok("revoke", admins[self.fallen_team].key, "--yes")
         self.gather(*self.devices.values())
         self.devices["compacted"].ok("compact", "--yes")
         self.gather(*(device.serve() for device in self.devices.values()))
@@ -67,8 +68,8 @@ class EveryReading(TwoRegions):
     def readings(self):
         keys, teams = [{"key": key} for key in self.keys], [{"team": team} for team in TEAMS]
         pairs = [key | team for key in keys for team in teams]
-        of_keys = """credentials earlier-keys handover/progress handover/takeover later-keys move-plan revocation-plan
-        revocation-preview trusted welcome"""
+        of_keys = """credentials earlier-keys handover/progress handover/takeover later-keys move-plan must-disconnect
+        revocation-plan revocation-preview trusted welcome"""
         return {
             **{f"get {path}": keys for path in of_keys.split()},
             **{f"get {path}": teams for path in ("cut-off", "roster", "team")},
@@ -109,6 +110,16 @@ class EveryReading(TwoRegions):
         replies = [device.api("GET", f"/v1/allowed?key={key}&team={view['team']}")[1] for key in cut_off]
         self.assertIn(view["member_stale"], [reply.get("error", {}).get("stale") for reply in replies])
 
+    def assert_only_what_is_cut_off_is_in_doubt(self, operation, arguments, whole):
+        """Not even a whole device knows that it had all that the fallen admin signed."""
+        if "gap" in whole:
+            scope = arguments.get("team") or arguments.get("scope") or self.fallen_team
+            self.assertEqual((whole["gap"], scope), ("cut_off", self.fallen_team), operation)
+        elif operation == "get earlier-keys" and may_be_incomplete(whole):
+            self.assertEqual(self.devices["whole"].standing(arguments["key"]), "unknown")
+        else:
+            self.assertEqual(bool(may_be_incomplete(whole)), operation == "get later-keys", operation)
+
     def assert_each_reply_is_true(self, seed):
         self.play(random.Random(seed))
         readings, own = self.readings(), {name: device.key for name, device in self.devices.items()}
@@ -120,11 +131,14 @@ class EveryReading(TwoRegions):
             for arguments in calls:
                 replies = {name: self.read(device, own[name], operation, arguments) for name, device in self.devices.items()}
                 whole = replies.pop("whole")
-                self.assertFalse(may_be_incomplete(whole), operation)
+                self.assert_only_what_is_cut_off_is_in_doubt(operation, arguments, whole)
                 if "north/a" in (arguments.get("team"), arguments.get("scope")):
-                    self.assertNotIn("gap", replies["partial"], "it keeps that team")
+                    # The gap that the whole device has too excuses no difference.
+                    self.assertEqual(replies["partial"].pop("gap", None), whole.pop("gap", None), "it keeps that team")
                 for name, reply in replies.items():
                     refuses = "error" in reply or "unknown_sponsor" in reply.get("risks", [])
+                    # It claims only that this device has not seen the key's end.
+                    refuses |= reply.get("must_disconnect") is False and self.devices[name].standing(arguments["key"]) == "unknown"
                     if reply != whole and not refuses and not may_be_incomplete(reply):
                         untrue.setdefault(f"{operation} on the {name} device", f"{arguments}\n  says {reply}\n  for  {whole}")
         self.assertFalse(list(untrue), "\n".join(f"\n{where}: {what}" for where, what in untrue.items()))
