@@ -18,7 +18,8 @@
 | --- | --- | --- |
 | first try: one cut, then whole files; take back in writes of 256 KiB | 8 MiB in 230 meetings | 8 MiB in 38 meetings |
 | doubling cuts; take back in writes that begin at 4 KiB | 8.4 MiB in the week | 12.8 MiB in the week |
-| of which the store itself grew by | 7.7 MiB | 7.7 MiB |
+| the same, with the other program trying every 5 ms | 13.1 MiB in the week | 32 MiB in two and a half days |
+| of which, in a week, the store itself grew by | 7.7 MiB | 7.7 MiB |
 
 **Wrong guesses.**
 
@@ -47,6 +48,6 @@ Each meeting deletes the note, and on a full disk the next write took its block,
 - Once the ballast has been used, it takes back the first room that comes free, up to what it has given.
 - On a full Btrfs each write that needs room waits for a transaction: a meeting took 0.2 to 0.7 s on a busy machine.
 - A stolen tablet in a kept scope can add 75 MB, and so use up the week at once. A compaction then needs free space.
-- A disk with little room gets a smaller ballast, and one of less than the reserve does not keep the device answering. So about 50 MB must have been free after the device was made.
-- A program that writes without any pause can win the race for every freed block. The ballast then lasts less long.
+- A disk with little room gets a smaller ballast, and one of less than the reserve does not keep the device answering. So about 50 MB must have been free after the device was made, and 120 MB for all of a phone's ballast.
+- A program that hardly pauses wins many races for the freed blocks. On Btrfs each such race costs up to a whole file, so **the week is missed there,** as the table shows.
 - Nothing was run on a phone, on F2FS or on APFS.

@@ -3,10 +3,11 @@
 import shutil
 import unittest
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from support import ERROR, NO, STALE, YES, ProcessTest, comes_to_hold
 
-# With more keys than this in a kept scope, their sponsor's whole subtree is kept.
-KEPT_SUBTREES = 24
+# With more keys than this in a kept scope, a coordinator's whole subtree is kept.
+KEPT_KEYS = 512
 
 
 class BeyondKeptScopes(ProcessTest):
@@ -43,36 +44,61 @@ class BeyondKeptScopes(ProcessTest):
         report = dialer.ok("meet", listener.address)
         self.assertEqual((report["outcome"], report["unsettled"]), ("partial", []))
 
-    def outgrow(self, phone):
-        """The phone hears of so many devices that it keeps all below the root, though it has none of the south yet."""
-        phone.ok("add", *(f"--hex={fact}" for fact in self.enroll_many(self.root, "north/a", KEPT_SUBTREES)))
+    def coordinator(self):
+        """It is above the north and the south of one land, and has a tablet in the south."""
+        cora = self.enroll(self.root, "cora", "--role", "admin", "--scope", "land")[0].serve()
+        cora.meet(self.root)
+        return cora, self.enroll(cora, "southerner", "--scope", "land/south/c")[0]
+
+    def southern_roster(self, cora, version, *members):
+        roster = {"team": "land/south/c", "version": version, "members": [it.key for it in members], "even_if_stale": True}
+        return cora.api("POST", "/v1/rosters", roster)[1]["bytes"]
+
+    def northern_enrollments(self, cora, count):
+        network, sponsor, facts = bytes.fromhex(cora.ok("status")["network"]), bytes.fromhex(cora.key), []
+        for secret in (Ed25519PrivateKey.generate() for _ in range(count)):
+            key = secret.public_key().public_bytes_raw()
+            signature = secret.sign(b"meetsync\x02" + network + b"\x01" + key + sponsor + b"\x00").hex()
+            consent = {"key": key.hex(), "guardians": {"keys": [], "quorum": 0}, "signature": signature}
+            terms = {"consent": consent, "role": "device", "scope": "land/north/a", "even_if_stale": True}
+            facts.append(cora.api("POST", "/v1/enrollments", terms)[1]["bytes"])
+        return facts
+
+    def outgrow(self, phone, cora):
+        """The phone hears of so many devices that it keeps all below the coordinator, though it has none of the south yet."""
+        self.assertEqual(phone.api("POST", "/v1/facts", {"facts": self.northern_enrollments(cora, KEPT_KEYS + 1)})[0], 200)
 
     def test_a_subtree_that_is_kept_only_for_its_size_gives_no_answer_about_other_scopes(self):
-        outdated, _ = self.roster(1, self.tablet), self.roster(2)
-        app, enrollment = self.enroll(self.tablet, "app", "--role", "subkey")
-        self.root.ok("add", "--hex", enrollment)
-        self.root.ok("revoke", app.key, "--yes")
-        one, other = self.phone("one"), self.phone("other")
+        cora, tablet = self.coordinator()
+        outdated, _ = self.southern_roster(cora, 1, tablet), self.southern_roster(cora, 2)
+        app, enrollment = self.enroll(tablet, "app", "--role", "subkey")
+        cora.ok("add", "--hex", enrollment)
+        cora.ok("revoke", app.key, "--yes")
+        cora.meet(self.root)
+        one, other = (self.phone(name, "land/north", "land/north/a") for name in ("one", "other"))
         for phone in one, other:
             self.reconcile(phone, self.root)
-        self.outgrow(one)
-        one.run("add", "--hex", outdated, "--hex", enrollment)
+        self.outgrow(one, cora)
+        one.ok("add", "--hex", outdated, "--hex", enrollment)
         self.reconcile(one, other)
-        asked = (self.tablet.key, "--team", "south/c"), (app.key,), (other.key,)
+        asked = (tablet.key, "--team", "land/south/c"), (app.key,), (other.key,)
         self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, STALE, YES])
         self.assertIn("not_kept", one.run("--json", "check", app.key).stdout)
         self.reconcile(one, self.root)
         self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, NO, YES])
 
     def test_nobody_catches_up_on_a_scope_from_a_device_that_keeps_it_only_for_a_subtrees_size(self):
-        self.roster(1, self.tablet)
-        northern, southern = self.phone("northern"), self.phone("southern", "south", "south/c")
+        cora, tablet = self.coordinator()
+        self.southern_roster(cora, 1, tablet)
+        cora.meet(self.root)
+        northern = self.phone("northern", "land/north", "land/north/a")
+        southern = self.phone("southern", "land/south", "land/south/c")
         self.reconcile(northern, self.root)
-        self.outgrow(northern)
+        self.outgrow(northern, cora)
         self.reconcile(southern, northern)
-        self.assertEqual(southern.run("check", self.tablet.key, "--team", "south/c").returncode, STALE)
+        self.assertEqual(southern.run("check", tablet.key, "--team", "land/south/c").returncode, STALE)
         self.reconcile(southern, self.root)
-        self.assertEqual(southern.run("check", self.tablet.key, "--team", "south/c").returncode, YES)
+        self.assertEqual(southern.run("check", tablet.key, "--team", "land/south/c").returncode, YES)
 
     def test_it_answers_for_several_teams_whose_devices_were_enrolled_from_above(self):
         teams = [f"region{number}/a" for number in range(4)]
@@ -112,37 +138,43 @@ class BeyondKeptScopes(ProcessTest):
         self.assertEqual(phone.run("check", self.tablet.key, "--team", "north/a").returncode, NO)
 
     def assert_a_phone_is_no_witness_for_the_south(self, keys_in_the_north):
-        depot, phone = self.root.sponsor("depot", "--scope", "south/c"), self.phone("phone")
-        self.roster(1, self.tablet)
+        cora, tablet = self.coordinator()
+        depot, phone = self.root.sponsor("depot", "--scope", "land/south/c"), self.phone("phone", "land/north", "land/north/a")
+        self.southern_roster(cora, 1, tablet)
+        cora.meet(self.root)
         depot.meet(self.root)
-        self.roster(2, depot)
+        self.southern_roster(cora, 2, depot)
+        cora.meet(self.root)
         self.reconcile(phone, self.root)
-        depot.serve().api("POST", "/v1/facts", {"facts": self.enroll_many(self.root, "north/a", keys_in_the_north)})
+        depot.serve().api("POST", "/v1/facts", {"facts": self.northern_enrollments(cora, keys_in_the_north)})
         self.reconcile(phone, depot)
-        code = depot.run("check", self.tablet.key, "--team", "south/c").returncode
+        code = depot.run("check", tablet.key, "--team", "land/south/c").returncode
         self.assertEqual(code, STALE, f"the removed member gets the exit code {code}")
 
     def test_it_is_no_witness_for_another_scope(self):
         self.assert_a_phone_is_no_witness_for_the_south(2)
 
     def test_it_is_no_witness_for_a_scope_that_its_spans_have_just_grown_to_hold(self):
-        self.assert_a_phone_is_no_witness_for_the_south(KEPT_SUBTREES + 1)
+        self.assert_a_phone_is_no_witness_for_the_south(KEPT_KEYS + 1)
 
     def test_it_does_not_speak_for_a_late_enrollment_in_another_scope(self):
-        eastern = self.enroll(self.root, "eastern", "--scope", "east")[0]
+        cora, _ = self.coordinator()
+        eastern = self.enroll(cora, "eastern", "--scope", "land/east")[0]
         app, first = self.enroll(eastern, "app", "--role", "subkey")
-        self.root.ok("add", "--hex", first, "--hex", eastern.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
-        admin, of_admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")
+        cora.ok("add", "--hex", first, "--hex", eastern.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
+        admin, of_admin = self.enroll(cora, "admin", "--role", "admin", "--scope", "land/south")
+        cora.meet(self.root)
         app.ok("add", "--hex", of_admin)
         request = app.ok("join", admin.ok("invite")["invitation"], "--yes", "--keep-key", "--even-if-stale")["request"]
         enrolled = admin.ok("enroll", request, "--even-if-stale", "--even-if-known", "--yes", "--role", "subkey")
         enrollment = enrolled["enrollment"]["bytes"]
-        northern, southern = self.phone("northern"), self.phone("southern", "south", "south/c")
+        northern = self.phone("northern", "land/north", "land/north/a")
+        southern = self.phone("southern", "land/south", "land/south/c")
         for phone in northern, southern:
             self.reconcile(phone, self.root)
         southern.ok("add", "--hex", enrollment)
         self.assertIn("enrolled_since", southern.run("--json", "check", app.key).stdout)
-        self.outgrow(northern)
+        self.outgrow(northern, cora)
         self.reconcile(southern, northern)
         self.assertEqual(southern.run("check", app.key).returncode, STALE)
         self.reconcile(southern, self.root)
