@@ -1,8 +1,8 @@
 # Bug 3101: after a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer
 
-Status: open (wrong yes). After a wipe, old subkeys' revocations can crowd out that of a fallen region's tablet.
+Status: fixed
 
-**Found by** an independent check of the operator's tools. **Partly fixed.** Release 0.2.0 has it too.
+**Found by** an independent check of the operator's tools. Release 0.2.0 has it too.
 
 A region had revoked 40 tablets and 6,800 subkeys, and its coordinator fell. The root's store was wiped, and filled from its own export. Three complete meetings then gave a new device 4 of the 40.
 
@@ -14,6 +14,12 @@ A region had revoked 40 tablets and 6,800 subkeys, and its coordinator fell. The
 
 **Cost.** No refusal and no byte. Of the orphans with unknown signers, the 256 oldest are sure of a place, where 512 were.
 
-**What is left.** After a wipe, a tablet that has never revoked a subkey still looks like one, as in [bug 721](bug-721-the-list-after-a-compaction.md). To keep the role in the second copy needs a format that release 0.2.0 would skip, which was not tried. `so_does_a_tablet_that_has_revoked_no_subkey` is marked.
+**Left at first.** After a wipe, a tablet that has never revoked a subkey still looks like one, as in [bug 721](bug-721-the-list-after-a-compaction.md). To keep the role in the second copy needs a format that release 0.2.0 would skip, which was not tried. `so_does_a_tablet_that_has_revoked_no_subkey` is marked.
 
 Such keys now take turns with the latest instead: see [bug 3362](bug-3362-puppets-push-out-the-oldest.md).
+
+## The rest
+
+Since [format 16](../decisions/format-16.md), each entry of the second copy says whether its key was known as a root, an admin or a device. Only those are flagged after a wipe, so the offer is then what it is after a compaction. `so_does_a_tablet_that_has_revoked_no_subkey` has lost its mark.
+
+A store that was wiped before the upgrade has lost the roles for good. Its revocations still all count as members', and the crowding is then [bug 13](bug-13-revocations-left-behind.md).

@@ -27,6 +27,8 @@ pub struct CheckedFacts {
     of_members: HashSet<FactId>,
     /// The places in `facts` of the revocations that it had stored as quiet. A later record may list the same one.
     quiet: HashSet<usize>,
+    /// Those of them that it had flagged as having come before any enrollment.
+    came_unenrolled: HashSet<FactId>,
 }
 
 impl CheckedFacts {
@@ -35,6 +37,7 @@ impl CheckedFacts {
         self.quiet.extend(later.quiet.iter().map(|place| self.facts.len() + place));
         self.facts.extend(later.facts);
         self.of_members.extend(later.of_members);
+        self.came_unenrolled.extend(later.came_unenrolled);
         self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
         self
     }
@@ -65,8 +68,10 @@ impl Ledger {
         let of_members = records.iter().filter(|record| record.is_of_member).map(|record| record.fact.id());
         let quiet =
             records.iter().positions(|record| record.pending && record.fact.via().is_none()).collect();
+        let unenrolled = records.iter().filter(|record| record.pending && record.is_excess);
         CheckedFacts {
             quiet,
+            came_unenrolled: unenrolled.map(|record| record.fact.id()).collect(),
             of_members: of_members.collect(),
             are_of_snapshot: true,
             ..self.check_share(&facts)
@@ -147,9 +152,18 @@ impl Ledger {
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
-        let CheckedFacts { facts: checked, prefetch, of_members, quiet, are_of_snapshot, .. } = checked;
+        let CheckedFacts {
+            facts: checked,
+            prefetch,
+            of_members,
+            quiet,
+            came_unenrolled,
+            are_of_snapshot,
+            ..
+        } = checked;
         let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
         commit_builder.of_members = of_members.clone();
+        commit_builder.came_unenrolled = came_unenrolled.clone();
         if !are_of_snapshot && self.store().keep().is_some() {
             commit_builder.lone = lone_enrollments(&commit_builder.transaction, checked)?;
         }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::second_copy::appending::Copying;
 use super::{HomeRecord, Origin, Stake};
-use crate::fact::Key;
+use crate::fact::{Fact, Key, Role};
 use crate::ingest::Ledger;
 use crate::store::{Commit, Result, StoreError, View};
 
@@ -30,7 +30,14 @@ pub(crate) fn write(
     on_failure: impl FnOnce(NewRecords),
 ) -> Result<()> {
     if commit.facts().all(|fact| fact.revoked_key().is_none()) {
-        return commit.finish_with(0);
+        let shows_revoked_member = commit.facts().filter_map(Fact::as_enrollment).any(|enrollment| {
+            enrollment.role != Role::Subkey && commit.view().is_revoked(&enrollment.key).unwrap_or(false)
+        });
+        commit.finish_with(0)?;
+        if shows_revoked_member {
+            ledger.copy_soon();
+        }
+        return Ok(());
     }
     let before = ledger.store().view()?;
     if commit.facts().all(|fact| fact.via().is_none())
@@ -133,6 +140,9 @@ fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, HomeRecor
         {
             let origin = match record.fact.via() {
                 Some(_) => Origin::Judged(durable),
+                None if record.pending && after.came_unenrolled(&key, record)? => {
+                    Origin::QuietAndUnenrolled(durable)
+                }
                 None if record.pending => Origin::Quiet(durable),
                 None => Origin::Committed(durable),
             };

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::home::{HomeHost, has_only_orphans};
-use super::{Doubts, HomeRecord, Origin, Seals};
+use super::{Circumstances, Doubts, HomeRecord, Seals};
 use crate::fact::{Fact, Key, Verified, VerifyError};
 use crate::ingest::Ledger;
 use crate::store::{Result, Store, SubtreeSet, View};
@@ -43,9 +43,8 @@ impl HomeHost for Ledger {
 
     fn commit_records(&self, some: &[(Fact, HomeRecord)], copies: usize) -> Result<()> {
         let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
-        let is_quiet = |(_, record): &&(Fact, HomeRecord)| matches!(record.origin, Origin::Quiet(_));
-        let quiet = some.iter().filter(is_quiet).map(|(fact, _)| fact.id()).collect();
-        let builder = self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), quiet)?;
+        let known = some.iter().map(|(fact, record)| (fact.id(), Circumstances::at_home(record.origin)));
+        let builder = self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), known)?;
         // An unjudged record is no copy, since it counts for nothing in a store that has lost the enrollment.
         if some.iter().any(|(_, record)| record.is_unjudged()) {
             builder.commit_through_home(drop)

@@ -9,6 +9,7 @@
 //! ledger. `migration` reads the files in which earlier releases kept revocations, and `moving` takes the second copy to
 //! another folder.
 
+mod circumstances;
 pub(crate) mod committing;
 mod declined;
 mod home;
@@ -18,6 +19,7 @@ mod moving;
 mod seals;
 mod second_copy;
 
+pub(crate) use circumstances::Circumstances;
 pub use home::Unpack;
 pub use home::file::{Carrier, HomeFile, HomeRecord, Label, Loss, NAMES, Name, Origin, REVOCATIONS, Reading};
 pub(crate) use home::{Doubts, Home, STRANGER, Stake};

@@ -11,6 +11,7 @@ use super::health::Health;
 use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
+use super::migration::manifests::FIRST_OF_TODAYS_LAYOUT;
 use super::recovery::bad_sectors::BadSectors;
 use super::recovery::damage_note;
 use super::recovery::progress::{Progress, Stage};
@@ -42,6 +43,7 @@ impl Store {
         empty.coverage.keep = options.keep.clone();
         let read = files::unless_bad_sector(&*disk, MANIFEST, || Manifest::read_with_format(&*disk));
         let has_earlier_format = matches!(read, Ok((_, ..STORE_FORMAT)));
+        let lacks_home = matches!(read, Ok((_, ..FIRST_OF_TODAYS_LAYOUT)));
         let mut manifest = match read {
             Ok((manifest, _)) if manifest.network != network => return Err(StoreError::Foreign),
             Ok((manifest, _)) => manifest,
@@ -98,7 +100,7 @@ impl Store {
             other_acknowledgement: None.into(),
         };
         store.claim_format(&manifest);
-        store.unshare_files(&manifest, has_earlier_format);
+        store.unshare_files(&manifest, lacks_home);
         let packing =
             Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
         let started = store

@@ -42,9 +42,9 @@ impl Store {
     }
 
     /// For a start. One that lacks the room goes on, and the next tries again.
-    pub(super) fn unshare_files(&self, manifest: &Manifest, has_earlier_format: bool) {
+    pub(super) fn unshare_files(&self, manifest: &Manifest, lacks_home: bool) {
         // The two files of the home have yet to be made then.
-        let homes = if has_earlier_format { 2 * self.home_room().iter().sum::<u64>() } else { 0 };
+        let homes = if lacks_home { 2 * self.home_room().iter().sum::<u64>() } else { 0 };
         let leave_free = self.room_left_by_copies().saturating_add(homes);
         for name in manifest.finished_files() {
             match crate::platform::unshare(&*self.disk, &name, leave_free) {

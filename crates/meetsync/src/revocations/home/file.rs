@@ -154,6 +154,8 @@ pub enum Origin {
     /// As `Unjudged`, and as names that are not judged, with the peer that is charged for the room.
     Carried(Carrier),
     CarriedNames(Carrier),
+    /// As `Quiet`, and it came before any enrollment of its key. It is new in format 16.
+    QuietAndUnenrolled(Position),
 }
 
 /// A few bytes for each of the subtrees that a peer lies in, below its root. They are kept in the file, or each restart
@@ -195,7 +197,10 @@ impl HomeRecord {
 
     pub fn log_end(&self) -> Position {
         match self.origin {
-            Origin::Committed(end) | Origin::Quiet(end) | Origin::Judged(end) => end,
+            Origin::Committed(end)
+            | Origin::Quiet(end)
+            | Origin::QuietAndUnenrolled(end)
+            | Origin::Judged(end) => end,
             _ => 0,
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use super::{CopyOwner, CopyState, SecondCopy};
+use super::{CopyOwner, CopyState, SecondCopy, tags};
 use crate::store::{Result, Store};
 
 const EVERY: Duration = Duration::from_secs(60 * 60);
@@ -59,7 +59,11 @@ impl SecondCopy {
             let end = state.checked_from.unwrap_or(state.file.size());
             let start = end.saturating_sub(store.view()?.caps().copy_check_bytes as u64);
             match state.file_to_read(store).intact_back_to(start, end)? {
-                Some(0) => {}
+                Some(0) => {
+                    if let Err(error) = tags::add_if_lacking(&mut state.file, store) {
+                        tracing::debug!(%error, "the second copy keeps its earlier format for now");
+                    }
+                }
                 Some(start) => {
                     state.checked_from = Some(start);
                     return Ok(());

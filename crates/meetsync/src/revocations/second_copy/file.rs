@@ -4,6 +4,9 @@
 //! The file is a series of batches. Each has some facts, every one with its length and a checksum, and then a
 //! [`Checkpoint`] of fixed size. So a start needs to read only the end of the file, and damage costs only the
 //! facts that it hits. This layout is frozen.
+//!
+//! Since format 16, a **tag** follows each entry, with the rest of its [`Circumstances`]. An earlier release steps over it
+//! as it does over damage, so it still finds every revocation.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -14,6 +17,7 @@ use super::skipping;
 use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, NetworkId};
 use crate::platform::{Disk, File};
+use crate::revocations::Circumstances;
 use crate::store::files::CHECKSUM_BYTES;
 use crate::store::{Checkpoint, Lineage, Result, files, unless_damaged};
 
@@ -22,15 +26,18 @@ const MAX_BATCH_BYTES: u64 = 64 << 20;
 /// How much of the file is in memory at once, when all of it is read or written.
 const CHUNK_BYTES: usize = 1 << 20;
 const PART_BYTES: usize = 256 << 10;
-const MAX_ENTRY_BYTES: usize = 2 * size_of::<u16>() + u16::MAX as usize + CHECKSUM_BYTES;
+const MAX_ENTRY_BYTES: usize = 2 * size_of::<u16>() + u16::MAX as usize + CHECKSUM_BYTES + TAG_BYTES;
+const TAG_BYTES: usize = 4;
+/// Room for the first entry, also behind some empty batches.
+const START_BYTES: usize = 16 << 10;
 /// Mixed into the store's id in each checkpoint. Earlier releases copied only the revocations of roots, admins and
 /// devices, so their checkpoints must match no store, and the copy is then filled again.
 const HAS_EVERY_KEY: u64 = u64::from_le_bytes(*b"all keys");
 /// A checkpoint, the length of its batch's facts, and a checksum of both and of those facts.
 const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
 
-/// A revocation, and whether it is quiet. That is the seed of its checksum.
-pub type CopyEntry = (Fact, bool);
+/// Whether the revocation is quiet is the seed of its checksum.
+pub type CopyEntry = (Fact, Circumstances);
 
 #[derive(Clone)]
 pub struct CopyFile {
@@ -112,6 +119,17 @@ impl CopyFile {
         }))
     }
 
+    /// Whether a release before format 16 has written its first entry.
+    pub fn lacks_tags(&self) -> Result<bool> {
+        let start = files::read(&*self.open_to_read()?, 0, START_BYTES)?;
+        Ok((0..start.len()).find_map(|at| parse_entry(&start[at..])).is_some_and(|(_, has_tag)| !has_tag))
+    }
+
+    /// Whether the disk has room for [`Self::replace`], and as much again.
+    pub fn has_room_to_spare(&self) -> Result<bool> {
+        Ok(self.disk.free_bytes()? > 2 * self.size + CHUNK_BYTES as u64)
+    }
+
     /// Into how many parts [`Self::part`] divides the file.
     pub fn parts(&self) -> Result<u64> {
         Ok(files::open(&*self.disk, &self.name)?.size()?.div_ceil(PART_BYTES as u64))
@@ -120,7 +138,11 @@ impl CopyFile {
     /// The intact facts that begin in one part. Their signatures are not checked here.
     pub fn part(&self, number: u64) -> Result<Vec<CopyEntry>> {
         let (file, start) = (self.open_to_read()?, number * PART_BYTES as u64);
-        Ok(entries_in(&files::read(&*file, start, PART_BYTES + MAX_REVOCATION_BYTES + 8)?, PART_BYTES).0)
+        Ok(entries_in(
+            &files::read(&*file, start, PART_BYTES + MAX_REVOCATION_BYTES + 8 + TAG_BYTES)?,
+            PART_BYTES,
+        )
+        .0)
     }
 
     /// Durable when it returns. It fails if the file is not as it was left.
@@ -260,35 +282,51 @@ fn batch_before(file: &dyn File, end: u64) -> Result<Option<(u64, Checkpoint)>> 
 fn entries_in(bytes: &[u8], limit: usize) -> (Vec<CopyEntry>, usize) {
     let (mut entries, mut at) = (Vec::new(), 0);
     while at < bytes.len().min(limit) {
-        let entry = parse_entry(&bytes[at..]);
-        at += entry.as_ref().map_or(1, entry_bytes);
-        entries.extend(entry);
+        let Some((entry, has_tag)) = parse_entry(&bytes[at..]) else {
+            at += 1;
+            continue;
+        };
+        at += entry_bytes(&entry) - if has_tag { 0 } else { TAG_BYTES };
+        entries.push(entry);
     }
     (entries, at)
 }
 
 /// The length is there twice, once inverted, so that the search for the next entry is quick.
 fn entry_bytes((fact, _): &CopyEntry) -> usize {
-    2 * size_of::<u16>() + fact.bytes().len() + CHECKSUM_BYTES
+    2 * size_of::<u16>() + fact.bytes().len() + CHECKSUM_BYTES + TAG_BYTES
 }
 
-fn parse_entry(bytes: &[u8]) -> Option<CopyEntry> {
+/// Also whether it has an intact tag.
+fn parse_entry(bytes: &[u8]) -> Option<(CopyEntry, bool)> {
     let (&[a, b, c, d], rest) = bytes.split_first_chunk()?;
     let len = Some(u16::from_le_bytes([a, b])).filter(|len| *len == !u16::from_le_bytes([c, d]))?;
-    let entry = rest.get(..usize::from(len) + CHECKSUM_BYTES)?;
+    let (entry, rest) = rest.split_at_checked(usize::from(len) + CHECKSUM_BYTES)?;
     let as_one =
         |is_quiet: bool| Some((Fact::decode(files::strip_checksum(is_quiet.into(), entry)?).ok()?, is_quiet));
-    as_one(false).or_else(|| as_one(true))
+    let (fact, is_quiet) = as_one(false).or_else(|| as_one(true))?;
+    let with =
+        |flags: u8| Circumstances { is_quiet, came_unenrolled: flags & 1 != 0, is_of_member: flags & 2 != 0 };
+    let tagged = rest.first().copied().map(with).filter(|it| rest.starts_with(&tag(*it)));
+    let untagged = Circumstances { is_quiet, came_unenrolled: false, is_of_member: true };
+    Some(((fact, tagged.unwrap_or(untagged)), tagged.is_some()))
+}
+
+/// No flipped bit turns one tag into another, and no entry begins with these bytes.
+fn tag(circumstances: Circumstances) -> [u8; TAG_BYTES] {
+    let flags = u8::from(circumstances.came_unenrolled) | u8::from(circumstances.is_of_member) << 1;
+    [flags, !flags, b'1', b'6']
 }
 
 fn batch(offset: u64, facts: &[CopyEntry], checkpoint: &Checkpoint) -> Vec<u8> {
     let mut bytes = Vec::new();
-    for (fact, is_quiet) in facts {
+    for (fact, circumstances) in facts {
         let len = fact.bytes().len() as u16;
         bytes.extend([len, !len].into_iter().flat_map(u16::to_le_bytes));
         let start = bytes.len();
         bytes.extend(fact.bytes());
-        files::append_checksum((*is_quiet).into(), &mut bytes, start);
+        files::append_checksum(circumstances.is_quiet.into(), &mut bytes, start);
+        bytes.extend(tag(*circumstances));
     }
     let Checkpoint { lineage: Lineage { store, rebuilt_at }, log_checksum, end, unread_before } = *checkpoint;
     let facts_bytes = bytes.len() as u64;

@@ -1,10 +1,11 @@
 //! Joins the second copy to the ledger. A device may have none.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, Origin, SecondCopy, Stake};
+use super::{Circumstances, CopyEntry, CopyFile, CopyOwner, HomeRecord, Members, Origin, SecondCopy, Stake};
 use crate::fact::{Fact, Key};
 use crate::ingest::Ledger;
 use crate::store::{Record, Result, StoreError, View};
@@ -15,30 +16,40 @@ impl CopyOwner for Ledger {
         self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))
     }
 
-    fn restore(&self, view: &View, facts: Vec<CopyEntry>, has_lost: &mut bool) -> Result<()> {
-        let (now, mut lacking) = (self.store().view()?, Vec::new());
-        let quiet = facts.iter().filter(|(_, is_quiet)| *is_quiet).map(|(fact, _)| fact.id()).collect();
-        for fact in facts.into_iter().map(|(fact, _)| fact).unique_by(Fact::id) {
+    fn restore(
+        &self,
+        view: &View,
+        facts: Vec<CopyEntry>,
+        members: &mut Members,
+        has_lost: &mut bool,
+    ) -> Result<()> {
+        let (now, mut lacking, mut known) = (self.store().view()?, Vec::new(), Vec::new());
+        for (fact, mut circumstances) in facts {
             if let Some(key) = fact.revoked_key()
                 && !now.is_revoked(&key)?
             {
+                circumstances.is_of_member = circumstances.is_of_member || members.contains(&key)?;
+                known.push((fact.id(), circumstances));
                 lacking.push(fact);
             }
         }
+        let lacking = lacking.into_iter().unique_by(Fact::id).collect_vec();
         let lacking = self.verify(&lacking).into_iter().flatten().collect_vec();
         if !lacking.is_empty() && !std::mem::replace(has_lost, true) {
             tracing::warn!("the store had lost revocations, and takes them from the second copy");
             // It has probably lost more than those.
             self.store().mark_lost_facts(view)?;
         }
-        self.readmit_with(&lacking, quiet)?.commit_with(0)
+        self.readmit_with(&lacking, known)?.commit_with(0)
     }
 
     fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()> {
         let mut uncopied = Vec::new();
         for record in records {
-            let origin = if view.is_quiet(&record)? { Origin::Quiet } else { Origin::Judged };
-            let at_home = record.fact.revocation().map(|it| HomeRecord::of(origin(view.durable_end()), it));
+            let (Some(key), end) = (record.fact.revoked_key(), view.durable_end()) else { continue };
+            let origin = Circumstances::in_store(view, &key, &record)?.quiet_origin(end);
+            let at_home =
+                record.fact.revocation().map(|it| HomeRecord::of(origin.unwrap_or(Origin::Judged(end)), it));
             uncopied.extend(at_home.map(|it| (it, Stake::CutOff)));
         }
         self.home.stand_in_for_copy(&uncopied);
@@ -116,6 +127,12 @@ impl Ledger {
 
     pub(in crate::revocations) fn copy_new_revocations(&self) {
         self.second_copy.iter().for_each(|copy| copy.copy_new(self.store()));
+    }
+
+    /// Has maintenance bring the copy up to date. A revocation is copied again once its key is known as a member.
+    pub(in crate::revocations) fn copy_soon(&self) {
+        self.second_copy.iter().for_each(|copy| copy.has_work.store(true, Ordering::Relaxed));
+        self.store().notify();
     }
 
     pub(in crate::revocations) fn is_copied(&self, view: &View) -> Result<bool> {

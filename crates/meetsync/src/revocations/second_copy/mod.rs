@@ -12,6 +12,7 @@ mod rewritten;
 #[cfg(feature = "internals")]
 mod sharing;
 pub(super) mod skipping;
+mod tags;
 mod uncopied;
 
 use std::ops::Range;
@@ -24,8 +25,9 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::rewritten::Rewritten;
+use self::tags::Members;
 use super::home::Stake;
-use super::{CopyEntry, CopyFile, HomeRecord, Origin};
+use super::{Circumstances, CopyEntry, CopyFile, HomeRecord, Origin};
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Clock, Disk};
 use crate::store::{Generation, Position, Record, Result, Store, StoreError, View, unless_rewritten};
@@ -60,7 +62,13 @@ pub(crate) trait CopyOwner {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()>;
 
     /// Stores the revocations of keys that the store does not know to be revoked, however full the disk is.
-    fn restore(&self, view: &View, facts: Vec<CopyEntry>, has_lost: &mut bool) -> Result<()>;
+    fn restore(
+        &self,
+        view: &View,
+        facts: Vec<CopyEntry>,
+        members: &mut Members,
+        has_lost: &mut bool,
+    ) -> Result<()>;
 
     /// Keeps elsewhere the revocations in these records of the log, which the copy lacks and cannot take.
     fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()>;
@@ -92,9 +100,9 @@ struct CopyState {
 
 impl CopyState {
     fn append_anyway(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
-        let entries = new.iter().filter_map(|(record, _)| {
-            Some((record.revocation()?, matches!(record.origin, Origin::Quiet(_))))
-        });
+        let entries = new
+            .iter()
+            .filter_map(|(record, _)| Some((record.revocation()?, Circumstances::at_home(record.origin))));
         self.file.append_anyway(&entries.collect_vec()).is_ok()
     }
 
@@ -323,12 +331,12 @@ impl SecondCopy {
                 self.copied_up_to.store(checkpoint.end, Ordering::Release);
             }
             _ => {
-                let mut has_lost = false;
+                let (mut members, mut has_lost) = (Members::of(&state.file), false);
                 for facts in state.file.salvage()? {
                     // Otherwise the index of all that is restored would be in memory at once.
                     while has_lost && store.maintain().is_ok_and(|worked| worked) {}
                     view.check()?;
-                    owner.restore(view, facts?, &mut has_lost)?;
+                    owner.restore(view, facts?, &mut members, &mut has_lost)?;
                 }
                 (state.needs_rewrite, state.unread_before) = (true, store.view()?.durable_end());
                 self.copied_up_to.store(state.unread_before, Ordering::Release);
@@ -403,8 +411,8 @@ impl SecondCopy {
 
 fn entry_of(view: &View, key: &Key) -> Result<Option<CopyEntry>> {
     let Some(record) = view.revoking(key)? else { return Ok(None) };
-    let is_quiet = view.is_quiet(&record)?;
-    Ok(record.fact.revocation().map(|fact| (fact.clone(), is_quiet)))
+    let circumstances = Circumstances::in_store(view, key, &record)?;
+    Ok(record.fact.revocation().map(|fact| (fact.clone(), circumstances)))
 }
 
 fn keys_in(file: &CopyFile) -> Result<impl Iterator<Item = Result<Key>> + use<>> {

@@ -214,7 +214,7 @@ impl View {
     }
 
     /// Whether `key` is revoked, and is known to have been an admin or a device.
-    pub(in crate::store) fn is_revoked_member(&self, key: &Key) -> Result<bool> {
+    pub fn is_revoked_member(&self, key: &Key) -> Result<bool> {
         let highest = self.enrollments_among(schema::enrollments().with(key), *key)?.next().transpose()?;
         let role = highest.and_then(|record| record.fact.as_enrollment().map(|enrollment| enrollment.role));
         let is_member = role.is_some_and(|role| role != Role::Subkey);

@@ -18,6 +18,12 @@ impl View {
         Ok(record.pending && record.fact.via().is_none() && self.get(&record.fact.id())?.is_none())
     }
 
+    /// Whether the quiet revocation of `key` in `record` came before any enrollment of that key, as it does from a full
+    /// subtree. A refused thief can plant only those of keys that are enrolled already.
+    pub fn came_unenrolled(&self, key: &Key, record: &Record) -> Result<bool> {
+        Ok(record.is_excess || self.first_enrollment(key)?.is_none_or(|link| record.at < link.at))
+    }
+
     /// Visits the revoked keys that begin with one of `first_bytes`. Both are in ascending order.
     pub fn visit_revoked(
         &self,

@@ -2,11 +2,12 @@
 //!
 //! | formats | step | when |
 //! | --- | --- | --- |
-//! | 12 to 14 | The manifest gets today's format, so that no earlier release opens the store | first of all |
+//! | 12 to 15 | The manifest gets today's format, so that no earlier release opens the store | first of all |
 //! | 12, 13 | The index and the log are made anew ([`conversion`]) | at the start |
 //! | 14 | The index gets the entries by kind, and its summary of the revoked keys ([`backfill`]) | at the start |
 //! | 12 to 14 | What waited outside the store goes to the home (`revocations/migration/`) | at the start, or once there is room |
 //! | 12 to 14 | Each fact's validity is checked again ([`recheck`]) | in maintenance |
+//! | 12 to 15 | The second copy's entries get tags (`revocations/second_copy/tags.rs`) | at its next check, once there is room |
 //!
 //! Every step can be repeated. To extend the present format before it is released, change today's types, see that
 //! [`manifests`] still reads the earlier layouts, and freeze its fixture again (`tests/library/frozen/stores.rs`).

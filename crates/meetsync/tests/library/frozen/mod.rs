@@ -10,6 +10,7 @@ mod migration;
 mod obsolete;
 mod partial;
 mod planned_flip;
+mod released;
 pub mod stores;
 mod wire;
 

@@ -69,6 +69,10 @@ fn assert_it_is_passed_on_after_a_wipe(is_cut_off_in_snapshot: bool, has_revoked
     meet(&third, &carrier);
     give(&third, &news[..1]);
     assert!(is_revoked(&third, &lost), "it stayed behind");
+
+    let fourth = net.device(&net.coordinators[2], &[]);
+    meet(&fourth, &provisioned(&net, net.platform(), &carrier));
+    assert!(is_revoked(&fourth, &lost), "the carrier's own snapshot holds it back");
 }
 
 #[test]
@@ -77,7 +81,6 @@ fn and_although_the_carrier_is_wiped_and_gets_that_enrollment_from_a_snapshot() 
 }
 
 #[test]
-#[should_panic(expected = "it stayed behind")] // Known issue: bug 4480.
 fn even_if_the_key_has_revoked_itself() {
     assert_it_is_passed_on_after_a_wipe(true, true);
 }

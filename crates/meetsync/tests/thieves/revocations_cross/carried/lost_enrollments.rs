@@ -59,9 +59,29 @@ fn so_they_do_after_a_compaction() {
 }
 
 #[test]
-#[should_panic(expected = "they are buried")] // Known issue: bug 3101.
 fn so_does_a_tablet_that_has_revoked_no_subkey() {
     assert_eq!(tablets_passed_on(true, false), 10, "they are buried after a wipe");
+}
+
+/// The second copy then has two entries of it, and only the later one is tagged as a member's.
+#[test]
+fn a_tablet_that_was_revoked_before_it_was_known_is_still_a_member_after_a_wipe() {
+    let (net, second) = (Network::new(), Arc::new(FaultyDisk::default()));
+    let (admin, own) = (&net.teams[0][0], &net.teams[20][4]);
+    let [tablet, subkey] = [Role::Device, Role::Subkey].map(|role| net.enroll(admin, role));
+    let platform = || Platform { second_disk: Some(second.clone()), ..net.platform() };
+    let carrier = open_caught_up(platform(), &net.root, own.identity(), settings());
+    give(&carrier, &net.enrollments());
+    for facts in
+        [[&tablet, &subkey].map(|it| net.revoke(admin, it)), [&tablet, &subkey].map(|it| it.enrollment())]
+    {
+        give(&carrier, &facts);
+        maintain(&carrier);
+    }
+    drop(carrier);
+    let wiped = Device::open(platform(), own.identity(), settings()).unwrap();
+    let trust = wiped.trust().unwrap();
+    assert_eq!([tablet, subkey].map(|it| trust.view().is_revoked_member(&it.key()).unwrap()), [true, false]);
 }
 
 #[test]
