@@ -118,6 +118,31 @@ Definition every_yes_rests_on_an_ancestry : law := forall S k,
 Definition own_admins_are_enough : law := forall A B tm lowest,
   agree_under_own_admins A B tm lowest -> agree_on_rosters A B tm lowest.
 
+(** * Heads are enough
+
+    [A] meets [B], and answers when its facts have grown to [later], by any revocations and arrivals or by none. *)
+
+Definition answers_as_the_union (later U : facts) (tm : path) : Prop := forall r, in_force later tm r <-> in_force U tm r.
+
+Definition heads_are_enough : law := forall A B later U tm,
+  incl A later -> no_collision (later ++ B) -> valid_union later B U ->
+  no_conflict_at_the_top later tm -> agree_on_admins A B later tm -> signer_was_shown A later tm ->
+  (forall a, lasting_admin A later tm a -> covers_head A B (chain a) tm) ->
+  answers_as_the_union later U tm /\
+  (forall r g above, in_force later tm r -> lets_in r g above ->
+     ancestry A (g :: above) -> unrevoked later (g :: above) -> agree_down A B (g :: above) -> allowed U (holder g) tm).
+
+(** Both stores may grow during the meeting. [B] is then the witness at link-up, and [agreeing] is the witness when it
+    agrees on the slots. Each head may be listed at another moment, and checked at yet another. The witness must have told
+    of the revocations that took heads out of its list, so that it lists every admin who lasts. *)
+Definition heads_are_enough_while_stores_grow : law := forall A B agreeing later U tm,
+  incl A later -> incl B agreeing -> no_collision (later ++ B) -> valid_union later B U ->
+  no_conflict_at_the_top later tm -> agree_on_admins A agreeing later tm -> signer_was_shown A later tm ->
+  (forall a, lasting_admin A later tm a -> exists checking listing,
+     incl checking later /\ incl B listing /\ unrevoked listing a /\
+     (covers_head checking listing (chain a) tm \/ has_rosters_that_matter checking B later (chain a) tm)) ->
+  answers_as_the_union later U tm.
+
 (** * Contained
 
     [stolen] has every key that the thief can sign with. [given] has the consents that any other key has signed. *)

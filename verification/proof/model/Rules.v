@@ -237,4 +237,42 @@ Definition agree_under_own_admins (A B : facts) (tm : path) (lowest : nat) : Pro
     agree_on_slots A B (fun g above => chain above = chain a /\ held_role g = Admin) /\
     has_rosters_of A B (chain a) tm lowest /\ has_rosters_of B A (chain a) tm lowest.
 
+(** * Answers that rest on heads *)
+
+(** [r] is a live roster whose chain is [signer]. *)
+Definition signed_by (S : facts) (signer : list key) (r : roster) : Prop :=
+  exists a, (trusted_ancestry S a /\ chain a = signer) /\ exists t, (In (Tree t) S /\ permitted a t) /\ says t = Roster r.
+
+Definition highest (among : roster -> Prop) (tm : path) (r : roster) : Prop :=
+  among r /\ team r = tm /\ forall r', among r' -> team r' = tm -> version r' <= version r.
+
+Definition has_two_lists (S : facts) (signer : list key) (tm : path) (v : nat) : Prop :=
+  exists r, signed_by S signer r /\ team r = tm /\ version r = v /\
+  exists r', signed_by S signer r' /\ team r' = tm /\ version r' = v /\ members r <> members r'.
+
+(** [A] covers the head that [B] has for that chain and team, or [B] has none. A head of several lists is several [r]. *)
+Definition covers_head (A B : facts) (signer : list key) (tm : path) : Prop :=
+  forall r, highest (signed_by B signer) tm r ->
+    signed_by A signer r \/ has_two_lists A signer tm (version r) \/
+    exists r', signed_by A signer r' /\ team r' = tm /\ version r < version r'.
+
+Definition no_conflict_at_the_top (S : facts) (tm : path) : Prop :=
+  forall r, highest (live_roster S) tm r -> ~ in_conflict S tm (version r).
+
+(** In what follows, [A] is the device in its meeting with [B], and [later] is the device when it answers.
+    An admin who has been revoked or cut off by then needs no agreement. *)
+Definition lasting_admin (A later : facts) (tm : path) (a : list grant) : Prop :=
+  trusted_ancestry A a /\ admin_of tm a /\ unrevoked later a.
+
+Definition agree_on_admins (A B later : facts) (tm : path) : Prop :=
+  agree_on_slots A B (fun _ above => above = []) /\
+  forall a, lasting_admin A later tm a -> agree_on_slots A B (fun g above => chain above = chain a /\ held_role g = Admin).
+
+Definition signer_was_shown (A later : facts) (tm : path) : Prop :=
+  forall r, in_force later tm r -> exists a, lasting_admin A later tm a /\ signed_by later (chain a) r.
+
+(** In place of a head, the witness's rosters by that chain may be held, from the version in force up. *)
+Definition has_rosters_that_matter (A B later : facts) (signer : list key) (tm : path) : Prop :=
+  has_rosters_of B A signer tm 0 \/ exists r, in_force later tm r /\ has_rosters_of B A signer tm (version r).
+
 End Rules.
