@@ -14,8 +14,10 @@ The test is `so_do_those_of_a_coordinator_who_has_not_fallen`.
 
 ## Fix
 
-A root or a coordinator may now sign half of her subtree's room, which is 8,192 or 4,096 orphans, in place of 256. Her thief could fill that room through puppets before, and the other half stays for her teams. The room for quiet revocations is unchanged.
+On a partial device, a root or a coordinator may now sign half of her subtree's room, which is 8,192 or 4,096 orphans, in place of 256. Her thief could fill that room through puppets before, and the other half stays for her teams. The room for quiet revocations is unchanged.
 
 This moves the bound out of plain use. Beyond it, the case is [bug 13](bug-13-revocations-left-behind.md).
 
 The test has lost its mark, and `a_stolen_coordinator_fills_only_half_of_her_regions_room` is new. The history checker's bound for those two kinds of signer was raised to match.
+
+**A first version** gave that room on whole devices too. Two saved floods of stolen coordinators then passed their limit of 256, by 474 and 113. A whole device holds the subkeys' enrollments and needs no more room, so it keeps the old bound.

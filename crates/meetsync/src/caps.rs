@@ -164,7 +164,7 @@ pub struct Caps {
     pub unstored_rosters: usize,
 
     // Orphans. One that has no room stays behind, which is limit D of the promises.
-    /// The room for those of one signer. A root or a coordinator has half of her subtree's, if that is more.
+    /// The room for those of one signer. On a partial store, a root or a coordinator has half of her subtree's.
     pub orphans_per_signer: usize,
     /// The room for all. Each subtree has half of its sponsor's.
     pub orphans_in_network: usize,

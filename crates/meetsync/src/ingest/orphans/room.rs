@@ -2,7 +2,8 @@
 //!
 //! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
 //! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
-//! One signer has a small part of its subtree's room. A root or a coordinator has half, since she revokes for many teams.
+//! One signer has a small part of its subtree's room. On a partial store a root or a coordinator has half, since her revoked
+//! subkeys take room there too.
 //!
 //! To a partial store every revoked subkey of another scope is such an orphan, and a whole bundle brings them all. So it
 //! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
@@ -126,7 +127,7 @@ impl<'a> Room<'a> {
 
     fn most_by(&self, signer: &Signer) -> usize {
         let usual = self.view.caps().orphans_per_signer;
-        let has_half = signer.is_root_or_coordinator && !self.is_for_quiet;
+        let has_half = signer.is_root_or_coordinator && !self.is_for_quiet && self.view.keep().is_some();
         if has_half { usual.max(self.most_at(signer.first_subtree.len()) / 2) } else { usual }
     }
 

@@ -189,8 +189,10 @@ fn a_stolen_coordinator_fills_only_half_of_her_regions_room() {
     let net = Network::new();
     let (thief, admin) = (&net.coordinators[1], &net.teams[1][0]);
     // A region has room for 1,024.
-    let small = Settings { caps: Caps { orphans_in_network: 4096, ..settings().caps }, ..settings() };
-    let (carrier, peer) = (net.device(&net.root, &[]), net.device_with(&net.teams[0][1], &[], small));
+    let small = Settings { caps: Caps { orphans_in_network: 4096, ..settings().caps }, ..keeping(&["r0"]) };
+    let carrier = net.device(&net.root, &[]);
+    let peer = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
+    reconcile([&peer, &carrier]);
     for (revoker, made, taken) in [(thief, 600, 512), (admin, 10, 10)] {
         let revoked = replaced(&net, revoker, made, 0).1;
         give(&carrier, &revoked);
