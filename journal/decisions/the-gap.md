@@ -24,7 +24,7 @@ These came from reading, before anything was built. Each amendment has a test in
 
 | attack | amendment |
 | --- | --- |
-| The disk is full to the last byte, so the note is not written, and the app is killed. | The file's presence is the gap. If its content cannot be written, it is left empty, which needs no block. |
+| The disk is full to the last byte, so the note is not written, and the app is killed. | A cause that cannot be written is kept as the name of an empty file, which needs no block. |
 | A device also says "disk full" when it holds a revocation that it could not store. | That place notes the peer too. |
 | A meeting with a partial carrier is never exhaustive, so a depot would nearly always wait a day. | It is enough that all which both keep is agreed, outside full subtrees. |
 | One timer for all: a disk that fills daily would wait for a lost carrier for ever. | Each cause adds up its own time with room. |
@@ -75,4 +75,5 @@ Both of the simulator's judges demand the refusal, and an answer once the carrie
 ## Wrong guesses
 
 - The first test for unnamed damage asked the manifest which parts of the log should be there. A store that had lost only its manifest then waited a day, in 5 of 300 seeds with partial devices. It now goes by the log's files.
+- At first a disk that was full to the last byte left just one empty file, which named no peer. A restart then cost a whole period, even after that peer had come back. `test_disk_was_full.py` found that on real processes, so the file's name now has the cause.
 - An overflowing list used to let one entry stand for all of its signer's teams. The gap covers that case, so the rule is deleted. It had caused three of the failures of [bug 5403](../bugs/bug-5403-refusals-that-the-judges-cannot-explain.md).

@@ -7,8 +7,8 @@
 //! Each [cause](Cause) ends when its source has delivered again. A source may be gone for good, so each also ends after
 //! one period with room. `journal/decisions/the-gap.md` has the rules that were tried, and the attacks on this one.
 //!
-//! The gap is kept in a file on both disks. The file's presence is the gap, and its content only narrows it: a disk
-//! that is full to the last byte still takes an empty file.
+//! The gap is kept in a file on both disks. A disk that is full to the last byte still takes an empty file, so a cause
+//! that cannot be written there is kept as the name of one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ use super::awaited::{ANY_ROSTER, RETRY_AFTER, SAVES_PER_PERIOD, least_time_since
 use super::{LackedRoster, Ledger};
 use crate::fact::{FactId, Key, NetworkId, Scope};
 use crate::platform::{Clock, Disk};
-use crate::store::{Result, Subtree, View, files, write_note};
+use crate::store::{Result, StoreError, Subtree, View, files, write_note};
 use crate::trust::Trust;
 
 const FILE: &str = "gap";
@@ -31,7 +31,7 @@ const FILE: &str = "gap";
 const NOT_RECEIVED: Key = Key([0; 32]);
 const LOST: Key = Key([0xff; 32]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Cause {
     /// This peer was told that the disk is full. A later meeting that brings all its facts ends that.
     HeldBackBy(Key),
@@ -85,30 +85,27 @@ impl Gap {
         clock: Arc<dyn Clock>,
         most_causes: usize,
     ) -> Result<Self> {
-        let (mut copies, mut has_unreadable) = (Vec::new(), false);
+        let (mut copies, mut marked, mut has_unreadable) = (Vec::new(), Vec::new(), false);
         for (index, disk) in disks.iter().enumerate() {
+            let look = || Ok((marked_causes(&**disk)?, files::is_there(&**disk, FILE)?));
             // A second disk that fails must not keep the device from starting.
-            if files::is_there(&**disk, FILE)
-                .or_else(|error| if index == 0 { Err(error) } else { Ok(false) })?
-            {
-                match files::read_note::<(NetworkId, Waits)>(&**disk, FILE) {
-                    Some((of, waits)) => copies.extend((of == network).then_some(waits)),
-                    None => has_unreadable = true,
-                }
+            let (causes, has_file) = look()
+                .or_else(|error: StoreError| if index == 0 { Err(error) } else { Ok(Default::default()) })?;
+            marked.extend(causes);
+            match has_file.then(|| files::read_note::<(NetworkId, Waits)>(&**disk, FILE)) {
+                Some(Some((of, waits))) => copies.extend((of == network).then_some(waits)),
+                Some(None) => has_unreadable = true,
+                None => {}
             }
         }
+        marked.extend((has_unreadable && copies.is_empty()).then_some(Cause::Unnamed));
         let mut copies = copies.into_iter();
-        let mut waits = copies.next().unwrap_or_default();
-        // A copy that could not take a new cause was emptied, so one that can be read has them all. But a kill may have
-        // come between the two writes.
-        for other in copies.flat_map(|copy| copy.all) {
-            if !waits.has(other.cause) {
-                waits.all.push(Wait { is_counting: false, ..other });
-            }
-        }
-        if has_unreadable && waits.all.is_empty() {
-            waits.all.push(Wait::new(Cause::Unnamed, Duration::ZERO));
-        }
+        let first: Waits = copies.next().unwrap_or_default();
+        // Either write may have failed. The second copy's time was counted up to another moment.
+        let others = copies.flat_map(|copy| copy.all).map(|wait| Wait { is_counting: false, ..wait });
+        let all =
+            marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
+        let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
         Ok(Self { disks, network, clock, most_causes, waits, started, save_at: None.into() })
     }
@@ -185,23 +182,51 @@ impl Gap {
     }
 
     fn write(&self, disk: &dyn Disk, waits: &Waits) -> Result<()> {
-        if waits.all.is_empty() {
-            files::remove_if_there(disk, FILE)?;
-            return Ok(disk.sync_names()?);
+        let written = match waits.all[..] {
+            [] => files::remove_if_there(disk, FILE),
+            _ => write_note(disk, FILE, &(self.network, waits)),
+        };
+        let mut unsaved = Vec::new();
+        if written.is_err() {
+            let saved =
+                files::read_note::<(NetworkId, Waits)>(disk, FILE).filter(|(of, _)| *of == self.network);
+            let is_saved = |wait: &&Wait| saved.as_ref().is_some_and(|(_, saved)| saved.covers(wait));
+            unsaved.extend(waits.all.iter().filter(|wait| !is_saved(wait)).map(|wait| wait.cause));
         }
-        let Err(error) = write_note(disk, FILE, &(self.network, waits)) else { return Ok(()) };
-        let saved = files::read_note::<(NetworkId, Waits)>(disk, FILE);
-        if !saved.is_some_and(|(of, saved)| of == self.network && saved.covers(waits)) {
-            // Creating it anew would leave a moment without the file.
-            let file = if files::is_there(disk, FILE)? { disk.open(FILE) } else { disk.create(FILE) }?;
+        let marked = marked_causes(disk)?;
+        for cause in unsaved.iter().filter(|cause| !marked.contains(cause)) {
+            disk.create(&cause.marker())?;
+        }
+        for cause in marked.iter().filter(|cause| !unsaved.contains(cause)) {
+            disk.remove(&cause.marker())?;
+        }
+        if waits.all.is_empty() || !(marked.is_empty() && unsaved.is_empty()) {
             disk.sync_names()?;
-            if file.size()? > 0 {
-                file.truncate(0)?;
-                file.sync()?;
-            }
         }
-        Err(error)
+        written
     }
+}
+
+impl Cause {
+    /// The name of the empty file that stands for it.
+    fn marker(self) -> String {
+        match self {
+            Self::HeldBackBy(peer) => format!("{FILE}-peer-{peer}"),
+            Self::Import(batch) => format!("{FILE}-import-{batch}"),
+            Self::Unnamed => format!("{FILE}-unnamed"),
+            Self::Inherited => format!("{FILE}-inherited"),
+        }
+    }
+
+    fn of_marker(name: &str) -> Option<Self> {
+        let last = name.strip_prefix(FILE)?.rsplit('-').next()?;
+        let named = [last.parse().ok().map(Self::HeldBackBy), last.parse().ok().map(Self::Import)];
+        named.into_iter().flatten().chain([Self::Unnamed, Self::Inherited]).find(|it| it.marker() == name)
+    }
+}
+
+fn marked_causes(disk: &dyn Disk) -> Result<Vec<Cause>> {
+    Ok(disk.list()?.iter().filter_map(|name| Cause::of_marker(name)).sorted().collect())
 }
 
 impl Wait {
@@ -215,12 +240,9 @@ impl Waits {
         self.all.iter().any(|wait| wait.cause == cause)
     }
 
-    /// Whether it waits for all that `other` does, and as long.
-    fn covers(&self, other: &Self) -> bool {
-        other
-            .all
-            .iter()
-            .all(|new| self.all.iter().any(|old| old.cause == new.cause && old.waited <= new.waited))
+    /// Whether it waits for that cause, and as long.
+    fn covers(&self, wait: &Wait) -> bool {
+        self.all.iter().any(|old| old.cause == wait.cause && old.waited <= wait.waited)
     }
 }
 

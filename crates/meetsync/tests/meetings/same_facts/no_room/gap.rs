@@ -190,7 +190,11 @@ fn it_outlasts_a_power_cut_while_the_disk_is_full_to_the_last_byte() {
         depot.disk.make_room();
         depot.restart();
         depot.meet(&earlier);
-        assert_eq!(refusal(&net, &depot), Some(Staleness::FactsMissed { peer: None }));
+        assert_eq!(refusal(&net, &depot), held_back_by(&carrier));
+        depot.meet(&carrier);
+        depot.restart();
+        depot.meet(&earlier);
+        assert_eq!(refusal(&net, &depot), None);
     }
 }
 
