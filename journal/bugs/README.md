@@ -38,7 +38,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | open (wrong yes) |
 | [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
-| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | open (loss) |
+| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
 | [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
 | [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
 | [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
@@ -110,12 +110,12 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
 | [75](bug-75-events-that-seem-skipped.md) | The history checker said that events were skipped | fixed |
 | [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
-| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | open (wrong yes) |
-| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | open (loss) |
+| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | limit A |
+| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | limit C |
 | [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | open (stall) |
 | [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | limit A |
-| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | open (loss) |
-| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | open (wrong answer) |
+| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | limit C |
+| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | no bug: the strength of a checksum, which the manual states |
 | [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
 | [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
@@ -272,7 +272,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | open (wrong yes) |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | limit A |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -401,7 +401,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
 | [734](bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | open (wrong answer) |
+| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | open (security) |
 | [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
@@ -414,10 +414,10 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | open (wrong answer) |
+| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ended every meeting before the revocations had crossed | fixed by the home |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | open (wrong yes) |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | limit A |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | limit A |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
@@ -463,7 +463,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1012](bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
 | [1013](bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
 | [1014](bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
-| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open (wrong yes) |
+| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | limit C |
 | [1016](bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
 | [1017](bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
 | [1018](bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | fixed |
@@ -484,7 +484,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1221](bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
 | [1222](bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
 | [1223](bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
-| [1240](bug-1240-revocations-that-wait-for-a-worker.md) | Revocations that waited for a worker were dropped | open (wrong yes) |
+| [1240](bug-1240-revocations-that-wait-for-a-worker.md) | Revocations that waited for a worker were dropped | fixed |
 | [1241](bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, a slow link carried nothing | fixed |
 | [1242](bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood | fixed |
 | [1260](bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
@@ -509,7 +509,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1508](bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open (cost) |
 | [1520](bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signs a bulletin | fixed |
 | [1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree silenced every rebooted coordinator | fixed |
-| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop left an outdated note at rest | open (wrong yes) |
+| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop left an outdated note at rest | limit A |
 | [1523](bug-1523-the-fleet-view-makes-up-damage.md) | The fleet view made up damage | fixed |
 | [1540](bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
 | [1541](bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open (stall) |
@@ -526,7 +526,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1610](bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
 | [1620](bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
 | [1640](bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
-| [1720](bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | open (loss) |
+| [1720](bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | fixed |
 | [1721](bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
 | [1722](bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1740](bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open (stall) |
@@ -558,7 +558,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2024](bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | fixed |
 | [2025](bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
 | [2026](bug-2026-no-bulletin-before-a-shutdown.md) | An app that shuts down right after a meeting signs no bulletin | fixed |
-| [2027](bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | open (wrong answer) |
+| [2027](bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | fixed |
 | [2028](bug-2028-python-takes-a-string-for-a-list.md) | Python takes `keep="north"` as five scopes | fixed |
 | [2029](bug-2029-labels-break-the-schemas.md) | With `Prefer: labels`, some responses break their schemas | fixed |
 | [2030](bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | open (cost) |
@@ -573,7 +573,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2048](bug-2048-vouching-to-the-first-release.md) | A phone vouched to release 0.1.0 for a scope that it does not keep | fixed |
 | [2051](bug-2051-a-briefing-without-orphans.md) | A briefed device trusted a revoked device | fixed |
 | [2061](bug-2061-a-flood-holds-up-later-facts.md) | A flood holds up what is signed while it crosses | fixed |
-| [2062](bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | open (stall) |
+| [2062](bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | fixed |
 | [2063](bug-2063-stale-in-a-long-meeting.md) | Two devices go stale in the middle of a working meeting | fixed |
 | [2064](bug-2064-cut-meetings-escape-the-budget.md) | A full disk takes a device out of the radio's budget | fixed |
 | [2065](bug-2065-absent-peers-hold-up-a-revocation.md) | Peers that have just left hold up a revocation | fixed |
@@ -689,7 +689,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2781](bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
 | [2782](bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
 | [2783](bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
-| [3000](bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | open (wrong yes) |
+| [3000](bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | fixed |
 | [3050](bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
 | [3051](bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
 | [3052](bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
@@ -698,7 +698,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3055](bug-3055-a-killed-provision-brings-a-key-back.md) | An app that is killed in `provision` brings a stolen key back | fixed |
 | [3056](bug-3056-a-locked-key-store-costs-the-note.md) | A start with a locked key store ends an app's answers | fixed |
 | [3057](bug-3057-a-partial-provision-drops-an-orphan.md) | A partial device's `provision` drops a device's revocation | fixed |
-| [3100](bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | open (wrong yes) |
+| [3100](bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | fixed |
 | [3101](bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | open (wrong yes) |
 | [3150](bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
 | [3151](bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | open (stall) |
@@ -711,7 +711,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3270](bug-3270-old-revocations-push-news-off-the-radio.md) | In an old network, the radio never sent most of a team's new revocations | fixed |
 | [3271](bug-3271-the-radio-is-silent-without-the-enrollment.md) | A radio did not send a revocation whose enrollment it lacked | fixed |
 | [3272](bug-3272-called-while-dialing.md) | A Bluetooth app that was called while it dialed never dialed again | fixed |
-| [3273](bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | open (wrong yes) |
+| [3273](bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | fixed |
 | [3275](bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open (stall) |
 | [3300](bug-3300-a-restored-folder-starts-without-its-card.md) | A folder that is restored from nothing starts without its card | fixed |
 | [3301](bug-3301-a-whole-copy-is-called-missing.md) | A device does not start, and calls its whole second copy missing | fixed |
@@ -728,29 +728,29 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3380](bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
 | [3381](bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
-| [3383](bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that caught up after an admin fell called its lists complete | open (wrong answer) |
-| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open (wrong yes) |
+| [3383](bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that caught up after an admin fell called its lists complete | fixed |
+| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | limit A |
 | [3385](bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
 | [3400](bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
 | [3401](bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
 | [3402](bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | fixed |
 | [3403](bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
-| [3420](bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | open (wrong yes) |
+| [3420](bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | fixed |
 | [3421](bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
 | [3422](bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
 | [3423](bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
 | [3440](bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
 | [3441](bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
-| [3442](bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | open (wrong yes) |
+| [3442](bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | fixed |
 | [3443](bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
 | [3460](bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | fixed |
 | [4000](bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open (stop) |
 | [4001](bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open (stall) |
 | [4050](bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
 | [4051](bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | fixed |
-| [4100](bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | open (wrong yes) |
+| [4100](bug-4100-a-witness-lacks-a-roster.md) | A witness vouched for a roster that it knew to be outdated | fixed |
 | [4101](bug-4101-a-long-search-ends-a-briefing.md) | Many rosters ended a new device's briefing | fixed |
-| [4102](bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | open (wrong yes) |
+| [4102](bug-4102-an-orphan-waits-behind-a-backlog.md) | A revocation waits behind a backlog if its carrier lacks the enrollment | fixed |
 | [4150](bug-4150-the-sixteenth-handover.md) | The 16th honest handover of a region could not be completed | open (stall) |
 | [4200](bug-4200-the-room-for-orphans-is-counted-anew.md) | The room for orphans was counted anew for each message | open (stall) |
 | [4201](bug-4201-a-full-member-stops-denials.md) | One stolen tablet stops a partial device's denials for its team | open (stall) |
@@ -761,11 +761,11 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [4253](bug-4253-the-way-back-from-a-total-loss.md) | The guide's way back from a total loss left most branches refusing | fixed |
 | [4254](bug-4254-a-raise-misses-the-deputys-chain.md) | `allowance raise` did not say that a standing deputy must raise too | fixed |
 | [4255](bug-4255-a-failed-enroll-has-enrolled.md) | `enroll --team` with another admin's team failed, but had enrolled the key | fixed |
-| [4256](bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | open (wrong yes) |
+| [4256](bug-4256-a-datagram-for-a-cut-off-key.md) | A hearer dropped the revocation of a cut-off key, and later trusted that key | limit A |
 | [4257](bug-4257-an-apps-code-lacks-the-earlier-key.md) | An app's QR code left out a stolen tablet's earlier key | fixed |
 | [4258](bug-4258-an-apps-request-passes-for-a-newcomers.md) | An app's request for a second sponsor passed for a newcomer's | fixed |
 | [4259](bug-4259-revoked-while-the-key-store-waits.md) | A revoked tablet was rescued if its revocation came while the key store waited | fixed |
-| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | open (wrong yes) |
+| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | limit D |
 | [4261](bug-4261-an-orphan-dials-nobody.md) | A revocation that came before its enrollment dialed nobody | fixed |
 | [4262](bug-4262-the-consoles-codes-leave-some-out.md) | "Show them all as a QR code" left out revocations | fixed |
 | [4263](bug-4263-a-moved-app-is-deaf.md) | An app that had moved could not read datagrams until it met its sponsor | fixed |
@@ -775,13 +775,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [4267](bug-4267-shut-down-does-not-wait-for-calls.md) | `open` just after `shut_down` can find the folder in use | open (cost) |
 | [4268](bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
 | [4269](bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
-| [4300](bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | open (loss) |
+| [4300](bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | limit C |
 | [4301](bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
 | [4302](bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | fixed |
 | [4303](bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
 | [4305](bug-4305-a-guardian-that-has-moved.md) | The erased key of a device that had moved was taken as a guardian | fixed |
-| [4350](bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirmed some old stores | open (wrong answer) |
+| [4350](bug-4350-an-old-store-is-still-declared-current.md) | `declare-current` still confirmed some old stores | fixed |
 | [4351](bug-4351-a-restart-into-the-default-folder-is-refused.md) | A restart into the default second folder was refused | fixed |
 | [4352](bug-4352-a-restart-puts-a-removal-behind-the-backlog.md) | After a restart, every roster waits behind a backlog | fixed |
 | [4353](bug-4353-a-compaction-passes-for-damage.md) | Work that a compaction overtook said that the store was damaged | fixed |
@@ -815,42 +815,65 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [5001](bug-5001-anothers-fact-hides-an-own-decision.md) | Another's revocation hid a device's own from its schedule | fixed |
 | [5002](bug-5002-a-repair-that-lacks-room.md) | A repair that lacks room does not say so, and its admin cannot revoke | open (stop) |
 | [5003](bug-5003-a-wider-keep-on-a-full-disk.md) | A device with a wider `keep` did not start on a full disk | fixed |
-| [5050](bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | open (wrong yes) |
+| [5050](bug-5050-a-large-bundle-lacks-earlier-keys.md) | A bundle for more than 16 tablets silently lacked earlier keys | fixed |
 | [5051](bug-5051-the-consoles-code-drops-earlier-keys.md) | The console's code for one tablet dropped its oldest keys | fixed |
 | [5052](bug-5052-the-console-calls-a-consent-a-revocation.md) | The console called a handover's consent a revocation | fixed |
-| [5053](bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | open (wrong yes) |
+| [5053](bug-5053-a-radio-holds-back-a-cut-off-key.md) | A radio never sent a root's revocation of a key that it held to be cut off | fixed |
 | [5054](bug-5054-a-stale-enroll-has-enrolled.md) | `enroll --team` refused as stale, but had enrolled the key | open (cost) |
 | [5055](bug-5055-no-teammate-is-left-to-meet.md) | "No teammate is left to meet" while the whole team lacked the news | open (stall) |
 | [5100](bug-5100-a-key-guards-its-own-successor.md) | The key that a request gave up was taken as its guardian | fixed |
 | [5101](bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
 | [5102](bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
 | [5103](bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
-| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | open (wrong yes) |
+| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | limit A |
 | [5105](bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
 | [5260](bug-5260-a-remnant-after-a-failed-read.md) | The judge took a remnant for a lost fact | fixed |
 | [5261](bug-5261-doubted-keys-are-read-at-every-step.md) | A meeting looked up the doubted keys at every step | fixed |
 | [5262](bug-5262-the-status-misses-a-team-below-a-lacked-admin.md) | The status can miss a refusal below an admin that a witness lacks | fixed |
-| [5263](bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | open (stall) |
+| [5263](bug-5263-a-refusal-outlasts-the-sweeps.md) | A refusal about one team outlasts the last meetings | fixed |
 | [5290](bug-5290-a-bound-that-left-no-gap.md) | A list of replaced keys was called complete after it had stopped at a bound | fixed |
 | [5291](bug-5291-a-true-warning-failed-a-test.md) | Seed 7 of `test_every_reading.py` failed on a true reply | fixed |
-| [5320](bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | open (wrong yes) |
+| [5320](bug-5320-a-backlog-of-few-long-facts.md) | A removal waited behind a backlog of a few long facts | fixed |
 | [5370](bug-5370-an-older-peer-may-ask-sixteen-questions.md) | A peer without feature bit 7 could have 16 questions open | fixed |
 | [5400](bug-5400-the-checker-blamed-a-heard-orphan.md) | The checker blamed a device for a revocation that it had heard by datagram | fixed |
 | [5401](bug-5401-the-checker-blamed-a-due-refusal.md) | The checker blamed a refusal about a team whose roster the witness had lost | fixed |
 | [5402](bug-5402-the-checkers-operator-missed-a-warning.md) | The checker's operator missed a warning, so its fleet never settled | fixed |
-| [5403](bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | open (stall) |
+| [5403](bug-5403-refusals-that-the-judges-cannot-explain.md) | Refusals for want of room that the judges cannot explain | fixed |
 | [5420](bug-5420-a-second-burst-undid-the-first-take-up.md) | A second burst of late facts left the first one's subtree unsettled at the caller | fixed |
-| [5440](bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | open (wrong yes) |
+| [5440](bug-5440-a-fallen-team-holds-up-the-radio.md) | After a team falls, another team's orphan waits for the radio | fixed |
 | [5460](bug-5460-a-flag-for-a-member-whom-nobody-dropped.md) | `status` said that an admin had dropped a member whom nobody had dropped | fixed |
 | [5461](bug-5461-the-judge-of-a-fallen-guardian.md) | The checker would have failed a true refusal of a guardian on a full disk | fixed |
 | [5480](bug-5480-a-thief-stalls-exports.md) | A thief's made-up earlier keys stalled exports | fixed |
 | [5500](bug-5500-a-repair-kept-unsynced-records.md) | A repair kept records that it had not synced | fixed |
 | [5501](bug-5501-a-torn-commit-in-an-old-store.md) | An old store's first commit passed for damage if it was torn | fixed |
-| [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | open (wrong yes) |
-| [5503](bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | open (stop) |
-| [5504](bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | open (loss) |
-| [5520](bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | open (wrong yes) |
+| [5502](bug-5502-a-store-that-is-renamed-and-comes-back.md) | A store that is renamed, and comes back after another, still counts as current | fixed |
+| [5503](bug-5503-a-former-card-after-a-provisioning.md) | A former second folder makes a moved store pass for an old one | fixed |
+| [5504](bug-5504-one-bit-in-the-only-working-folder.md) | One flipped bit costs a revocation while the store's disk takes no write | fixed |
+| [5520](bug-5520-a-roster-below-two-declined-admins.md) | A roster below two declined admins is not awaited | fixed |
 | [5540](bug-5540-pieces-make-a-span-overdue.md) | The pieces of a thief's huge fact made honest facts overdue | fixed |
-| [5541](bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | open (wrong yes) |
+| [5541](bug-5541-a-long-roster-overtakes-nothing.md) | A removal by a long roster overtakes no backlog | fixed |
+| [6000](bug-6000-held-back-removals-are-passed-over.md) | A full disk passed over the removals that a peer had held back | fixed |
+| [6100](bug-6100-backups-on-ios.md) | On iOS the folders were in backups, and yet counted as never restored | fixed |
+| [6101](bug-6101-a-btrfs-rollback.md) | A Btrfs rollback went unnoticed | fixed |
+| [6200](bug-6200-a-large-team-makes-long-meetings.md) | A large team that was enrolled from above makes a partial device's meetings long | open (cost) |
+| [6201](bug-6201-a-full-disk-refuses-every-key.md) | A full disk refused every key, with a cure that could not work | fixed |
+| [6202](bug-6202-a-kill-at-rest-on-a-full-disk.md) | On a full disk, a kill at rest stopped the answers | fixed |
+| [6203](bug-6203-an-export-on-an-overlay.md) | On an overlay, an export used up the reserve | fixed |
+| [6204](bug-6204-a-large-team-made-a-phone-keep-the-network.md) | A root's 25th device in a team made a phone keep the whole network | fixed |
+| [6400](bug-6400-an-honest-list-is-too-long.md) | An honest follower lists more ids than its leader takes | fixed |
+| [6500](bug-6500-a-woken-device-waits.md) | A device that had slept sat out the rest of its pause | fixed |
+| [6501](bug-6501-a-frame-is-longer-than-its-setting.md) | A radio's frames were 16 bytes longer than `kiss_max_bytes` | fixed |
+| [6502](bug-6502-repeats-go-into-a-dead-connection.md) | A revocation's early repeats went into a dead connection | fixed |
+| [6503](bug-6503-an-overflow-refuses-honest-members.md) | A bulletin that overflowed refused an admin's honest members | fixed |
+| [6504](bug-6504-a-crowded-teams-newcomers-wait.md) | In a crowded team, a new member waits for the next bulletin, and a subkey gets no date | open (stall) |
+| [6600](bug-6600-the-console-signs-a-roster-unasked.md) | The console signs a roster for a region, unasked | fixed |
+| [6601](bug-6601-a-flag-outlasts-the-rescue.md) | A flag outlasts the rescue that decides it, and `roster conflicts` omits it | fixed |
+| [6602](bug-6602-cut-off-teams-vanish-from-the-fleet.md) | A team that is cut off vanishes from the fleet, and other false figures | fixed |
+| [6603](bug-6603-a-device-claims-answers-that-it-refuses.md) | A device says that it answers for a team about which it refuses | fixed |
+| [6604](bug-6604-the-carrier-is-yet-to-meet.md) | The driver who brought a revocation is "yet to meet" | fixed |
+| [6605](bug-6605-commands-state-what-is-not-so.md) | Five commands state what is not so | fixed |
+| [6606](bug-6606-the-console-misnames-what-happened.md) | The console misnames what has happened | fixed |
+| [6607](bug-6607-a-photographed-console-code.md) | A photograph of the console's code gives an admin's powers | fixed |
+| [6700](bug-6700-open-connections-outlive-a-revocation.md) | Open TLS and SSH connections outlived a revocation | fixed |
 
 <!-- to here -->

@@ -1,6 +1,6 @@
 # Bug 3273: a roster's removal or a subkey's revocation waits behind an honest backlog
 
-Status: open (wrong yes). Only the latest 32 rosters and revocations of subkeys overtake a backlog, and the peer says yes until the others have crossed.
+Status: fixed
 
 **Found by** an independent check of the core. **Partly fixed.**
 
@@ -19,3 +19,7 @@ The daemon dials again in time, but only the two devices' own teams go first (`o
 **Cost.** An optional message, and no refusal. Up to 0.6 KB of names each way in a meeting with a backlog. A thief can have 72 short facts sent early, once to each peer.
 
 **What is left.** News that has 32 later facts of its kind behind it is part of the backlog. So is all news towards release 0.2.0. A restart was [bug 4352](bug-4352-a-restart-puts-a-removal-behind-the-backlog.md). `so_do_more_than_are_named` is marked.
+
+## The rest
+
+[News overtakes in one queue](../decisions/news-overtakes.md) ends the limit of 32. A side goes on naming for as long as the peer asks, and back through all its revocations. `so_do_more_than_are_named` has lost its mark, and `revocations_cross/overtaking.rs` has larger cases. A peer of release 0.2.0 still gets one page.

@@ -1,6 +1,6 @@
 # Bug 4102: a revocation waits behind a backlog if its carrier lacks the enrollment
 
-Status: open (wrong yes). A revocation waits behind a backlog if its carrier lacks the key's enrollment, and has 32 later ones of that kind.
+Status: fixed
 
 **Found by** an independent check of the core. **Partly fixed.**
 
@@ -17,3 +17,7 @@ A driver who lacked 8,000 enrollments needed two or three meetings of 3 s to rev
 **Cost.** A fourth form of the optional message `News`. Up to 260 bytes and 32 lookups each way, once in a meeting with a backlog, also with a thief. No refusal.
 
 **Left.** An orphan with 32 later ones behind it still waits, whether those are a thief's, a fallen team's or a wiped carrier's. So do all towards release 0.2.0. Naming every one would cost a wiped carrier megabytes in each meeting. `so_do_more_orphans_than_are_named` is marked.
+
+## The rest
+
+[News overtakes in one queue](../decisions/news-overtakes.md): orphans are named for as long as the peer asks for them, and beside a large backlog in a 64th of the link even if it does not. The latest are shared by their signers' subtrees. The marked test has lost its mark. A peer of release 0.2.0 still hears of 32.

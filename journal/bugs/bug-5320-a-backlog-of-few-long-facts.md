@@ -1,6 +1,6 @@
 # Bug 5320: a removal waited behind a backlog of a few long facts
 
-Status: open (wrong yes). A hub that is still taking a signer's backlog passes her removal on only with that backlog, and its peers say yes meanwhile: 44 s on links of 60 KB/s.
+Status: fixed
 
 **Found by** the first runs of `checker/dialing.py`. Behind 500 rosters of 200 members, on links of 60 KB/s, two gates allowed a removed member for 44 s.
 
@@ -16,3 +16,7 @@ A meeting that has moved 64 KB now has a backlog too.
 **Why, by an independent check.** "Latest" means latest to arrive. The removal overtakes the admin's backlog, whose rest then reaches the hub after it, at about six rosters a second. They have the removal's own chain, so sharing the places down the tree does not keep it among the 32 ([bug 3273](bug-3273-a-removal-waits-behind-a-backlog.md)). A meeting names its items only once, and the hub's next begins up to 7 s later.
 In a second run the gates took 44, 26 and 8 s for three removals, as the admin's backlog ran out. With the whole backlog at the hub from the start, they took 5 s. Revocations took under 1 s. No fix was tried. The marked test is `so_it_does_again_from_a_hub_that_got_it_ahead_of_them`.
 That check also found [bug 5541](bug-5541-a-long-roster-overtakes-nothing.md).
+
+## The fix
+
+[News overtakes in one queue](../decisions/news-overtakes.md): rosters that drop a member have a list of their own, ordered by date as well as by arrival, and what arrives during a meeting is named in it. The marked test has lost its mark.

@@ -1,6 +1,6 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
-Status: open (wrong yes). After a meeting with a carrier is cut, an earlier agreement can still give a yes.
+Status: limit A. A meeting with a carrier is cut before a revocation has crossed, and the key is not below the carrier, or the cut comes before the carrier has named it. An earlier agreement then still gives a yes. A thief can send the same unsigned count, sketch and names without any revocation, so a refusal would let it stop answers anywhere.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -63,3 +63,14 @@ A carrier now names the admins and devices below its own key ahead of ten or mor
 **Weighed.** The announced count alone would need no names. But a distant thief's flood makes the counts differ too, and every cut call of a coordinator would then stop her region's answers. Awaiting the names on disk would outlast a witness that has not heard, but that list widens to whole subtrees for a period.
 
 **Left.** The cut can come before the names. Thousands are not all named at once: of 4,000, a cut left 163 refused and 2,348 trusted. `no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_…` is marked. Fewer than ten are not named, since they fit one message, and neither are subkeys. The device remembers 512, shared down the tree. A named key's other sponsor still gives it a yes, and a named admin's rosters stay in force. A later witness that has not heard gives the yes again, which is limit B.
+
+## Widening in place of dropping
+
+- A device that would remember over 512 such keys replaces those of the busiest subtree by that subtree. None is dropped.
+- A carrier names its own key if the peer's count shows that it lacks over 512 of the latest revocations below her. The peer then refuses all admins and devices below her, until the two agree on those marks or a later meeting does.
+- While the meeting runs, too many names stand for the peer's whole subtree. At its end only the keys that are still trusted are kept. Otherwise a complete meeting would have left its own team refused.
+- Keys that have been revoked since are dropped before anything is widened.
+
+The test with 800 has lost its mark. `thousands_stop_only_her_own_subtree_…` has 4,000, and `a_thiefs_names_push_out_no_other_admins` the cap.
+
+**Left.** A carrier does not always name a key as early as it could. A peer with as many revocations of its own hides the surplus, and then hears the names only slice by slice. Subkeys and fewer than ten keys are not named.

@@ -41,7 +41,7 @@ A team of 13 daemons has 2,336 meetings and 8 MB a day, as before. With a peer o
 
 ## What it does not bound
 
-- Bugs [2062](../bugs/bug-2062-only-eight-late-revocations.md) in part, and [2304](../bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md).
+- Bug [2304](../bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md).
 - Patience counts both directions together. By reading, a short `meet_every` could keep cutting a large roster on a very slow uplink while a backlog comes down. That was not shown.
 - An app that does not call `began`, or `admitted` in Rust, gets no hang-ups.
 - A device that cannot call waits to be asked, as it does with no backlog.

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage, RevokedIn};
+use meetsync::meeting::wire::{
+    GroupError, LastWords, Message, NewsMessage, Omission, OrphanMessage, RevokedIn,
+};
 use meetsync::meeting::{Hearsay, Past};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
@@ -165,8 +167,10 @@ impl Link {
         };
         let facts = self.env.registry.spot(&bytes);
         let enrolled = facts.iter().filter_map(|fact| fact.as_enrollment()?.key.0.first_chunk().copied());
-        let asked: Vec<[u8; 8]> =
-            if let Message::Probe(keys) = message { keys.0.clone() } else { enrolled.collect() };
+        let asked: Vec<[u8; 8]> = match message {
+            Message::Probe(keys) | Message::News(NewsMessage::Want(keys)) => keys.0.clone(),
+            _ => enrolled.collect(),
+        };
         if message.is_acknowledged() {
             traffic.has_had_facts |= !facts.is_empty();
             let is_named = |key: &&Key| asked.iter().any(|short| key.0.starts_with(short));

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{Channel, Message, OrphanMessage};
+use meetsync::meeting::wire::{Channel, Message, NewsMessage, OrphanMessage};
 
 use crate::world::{HeardPages, Registry};
 
@@ -65,7 +65,7 @@ impl Tap {
         }
         for message in messages {
             match message {
-                Message::Probe(keys) => self.named.0.extend(keys.0),
+                Message::Probe(keys) | Message::News(NewsMessage::Want(keys)) => self.named.0.extend(keys.0),
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
                 Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
                     let tags =

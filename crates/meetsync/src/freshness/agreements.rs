@@ -13,9 +13,7 @@ use super::CalledRevoked;
 use crate::Caps;
 use crate::meeting::{Agreement, cap_spans};
 use crate::store::address::{self, Span, Spans, Tier, shifted};
-use crate::store::{Generation, Subtree, SubtreeSet, in_fair_order};
-
-const MAX_CALLED_REVOKED: usize = 512;
+use crate::store::{Generation, Subtree, SubtreeSet};
 
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
@@ -111,18 +109,8 @@ impl Agreements {
 
     /// Ends the agreements of the meetings that had begun at `time`, also of those that are still running.
     pub fn end_up_to(&mut self, time: Duration) {
-        self.was_refused = true;
         let ended = self.kept.iter().filter(|kept| kept.as_of <= time || self.ended.contains(&kept.meeting));
         self.ended = Arc::new(ended.map(|kept| kept.meeting).collect());
-    }
-
-    /// Of too many, each subtree keeps a fair share.
-    pub fn note_called_revoked(&mut self, keys: Vec<CalledRevoked>, now: Duration) {
-        let all = keys.into_iter().map(|it| (it, now)).chain(self.called_revoked.iter().cloned());
-        let mut all =
-            in_fair_order(all.unique_by(|(it, _)| it.clone()).collect(), 1, |(it, _)| (it.subtree(), 1));
-        all.truncate(MAX_CALLED_REVOKED);
-        self.called_revoked = Arc::new(all);
     }
 
     /// Records that this device has declined a fact in `subtree`. If that was in a meeting, that meeting

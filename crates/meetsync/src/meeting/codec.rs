@@ -71,6 +71,13 @@ impl WireSpan {
 #[derive(Clone, Debug, Serialize)]
 pub struct List<T>(pub Vec<T>);
 
+impl<T: Clone> List<T> {
+    /// All of `items`, in lists of at most `most`.
+    pub fn pages(items: &[T], most: usize) -> impl Iterator<Item = Self> {
+        items.chunks(most.min(MAX_LIST)).map(|page| Self(page.to_vec()))
+    }
+}
+
 impl<T> Default for List<T> {
     fn default() -> Self {
         Self(Vec::new())

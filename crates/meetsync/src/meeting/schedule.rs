@@ -3,6 +3,9 @@
 //! Both the leader's spans and each side's facts are queued here. Every subtree gets an equal share of its
 //! sponsor's bytes, however many keys it has and however much it has queued. So a flood need not be detected:
 //! it is simply a subtree that is still queued when the link goes down.
+//!
+//! Work has a [`Rank`], which orders it within a share and never enlarges one. A subtree's better rank has a bounded head
+//! start, and does not wait for what that subtree's worse ranks have used. `journal/decisions/news-overtakes.md` has the reasons.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,10 +15,51 @@ use super::message::Step;
 use crate::fact::Key;
 use crate::store::address::{self, Address, Spans};
 
-/// Work that can be queued. Within one key's own work, the least in this order goes first.
+/// How much can depend on some work, most first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// The revocation of an admin or a device.
+    RevokedMember,
+    /// A signer's highest roster for a team, if it drops a member.
+    Removal,
+    /// Any other such roster, and the enrollment of an admin or a device.
+    Head,
+    RevokedSubkey,
+    History,
+}
+
+const HISTORY: usize = Rank::History as usize;
+const RANKS: usize = HISTORY + 1;
+/// How many bytes of a head start each rank has on history. It covers an ordinary burst of one signer's news.
+const HEAD_START_BYTES: [u64; RANKS] = [5632, 5120, 4608, 4096, 0];
+/// Among one key's own news, where it delays nobody else's, each rank has so many on the next.
+const OWN_HEAD_START_BYTES: u64 = 8 << 10;
+/// The bytes of one key's rank count so many times more for each better rank of its own that waits.
+const YIELDING_WEIGHT: u64 = 7;
+/// The line that has all of a key's ranks but history.
+const NEWS_LINE: u8 = u8::MAX;
+
+/// Work that can be queued. Within one line, the least in this order goes first.
 pub trait Schedulable: Ord {
+    /// Whether it has all the ranks. Other work is only urgent or not, and has a shorter head start.
+    const IS_RANKED: bool = false;
+
     /// Whether it is about revoked admins and devices.
     fn is_urgent(&self) -> bool;
+
+    fn rank(&self) -> Rank {
+        if self.is_urgent() { Rank::RevokedMember } else { Rank::History }
+    }
+
+    /// Among subtrees that have the same rank and have been served alike, the one with the lower place goes first.
+    fn place(&self) -> u8 {
+        0
+    }
+
+    /// Whether nothing waits for it, so that [`FairQueue::evict_spare`] may drop it. It must be ranked above history.
+    fn is_spare(&self) -> bool {
+        false
+    }
 
     /// A key's own work may be split into several lines, each of which gets the same share as a child.
     fn line(&self) -> u8 {
@@ -29,7 +73,17 @@ pub trait Schedulable: Ord {
 }
 
 /// The path through the tree to the line that some work came from.
-pub struct Flow(Vec<u64>);
+pub struct Flow {
+    path: Vec<u64>,
+    rank: Rank,
+}
+
+impl Flow {
+    /// Whether it was queued in no key's subtree.
+    pub fn is_of_no_key(&self) -> bool {
+        self.path.get(1).is_some_and(|id| id.is_multiple_of(2))
+    }
+}
 
 pub struct FairQueue<T> {
     root: FairQueueNode<T>,
@@ -38,11 +92,12 @@ pub struct FairQueue<T> {
 }
 
 struct FairQueueNode<T> {
-    /// How much work is queued below this node, and how much of it is urgent.
+    /// How much work is queued below this node.
     len: usize,
-    urgent: usize,
     /// The bytes served, on the parent's virtual clock.
     served: u64,
+    /// Most nodes only ever have history.
+    better: Option<Box<BetterRanks>>,
     /// The virtual time at which an idle child starts again, so that it cannot save up a share that it did
     /// not use.
     clock: u64,
@@ -56,6 +111,18 @@ struct FairQueueNode<T> {
     memory_bytes: OnceCell<usize>,
 }
 
+/// What a node knows of its work above history.
+#[derive(Default)]
+struct BetterRanks {
+    /// How much is queued in each rank, and how much of it all is spare.
+    counts: [u32; HISTORY],
+    spare: u32,
+    /// The lowest place among the work of the best rank, since that rank began to wait.
+    place: u8,
+    /// For each rank, the bytes served while work of that rank or a better one waited.
+    served: [u64; HISTORY],
+}
+
 impl<T: Schedulable> FairQueue<T> {
     pub fn new(salt: &[u8; 32]) -> Self {
         Self { root: FairQueueNode::new(), salt: u64::from_le_bytes(salt.as_chunks().0[0]) }
@@ -63,6 +130,10 @@ impl<T: Schedulable> FairQueue<T> {
 
     pub fn len(&self) -> usize {
         self.root.len
+    }
+
+    pub fn spare_len(&self) -> usize {
+        self.root.spare()
     }
 
     /// All the work, in no particular order.
@@ -80,9 +151,11 @@ impl<T: Schedulable> FairQueue<T> {
 
     pub fn push(&mut self, step: Step, chain: &[Key], work: T) {
         let below = chain.iter().map(|key| (u64::from_le_bytes(key.0.as_chunks().0[0]) ^ self.salt) | 1);
-        // Even, since keys are odd.
-        let own = 2 * u64::from(work.line());
-        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([own]).collect();
+        // History, which most keys have alone, takes no node for its rank.
+        let ranked = (T::IS_RANKED && work.rank() < Rank::History)
+            .then(|| rank_id(work.rank() as u8, work.is_spare()));
+        let own = line_id(if ranked.is_some() { NEWS_LINE } else { work.line() });
+        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([own]).chain(ranked).collect();
         self.root.push(&flow, work);
     }
 
@@ -100,30 +173,64 @@ impl<T: Schedulable> FairQueue<T> {
         let mut flow = Vec::with_capacity(8);
         let work = self.root.pop(take, &mut flow)?;
         flow.reverse();
-        Some((Flow(flow), work))
+        Some((Flow { path: flow, rank: work.rank() }, work))
     }
 
     /// The first work in the line of `flow` that is `wanted`, out of turn.
-    pub fn take_beside(&mut self, Flow(flow): &Flow, wanted: impl Fn(&T) -> bool) -> Option<T> {
-        self.root.take(flow, &wanted)
+    pub fn take_beside(&mut self, flow: &Flow, wanted: impl Fn(&T) -> bool) -> Option<T> {
+        self.root.take(&flow.path, &wanted)
     }
 
-    pub fn charge(&mut self, Flow(flow): &Flow, bytes: u64) {
-        self.root.charge(flow, bytes);
+    pub fn charge(&mut self, flow: &Flow, bytes: u64) {
+        self.root.charge(&flow.path, flow.rank, bytes);
     }
 
     /// Lets a key's other lines and its children go first for so many bytes. The key's own share is
     /// unchanged.
-    pub fn defer(&mut self, Flow(flow): &Flow, bytes: u64) {
-        let Some((line, above)) = flow.split_last() else { return };
+    pub fn defer(&mut self, flow: &Flow, bytes: u64) {
+        let Some((key, line)) = self.parent_of(flow) else { return };
+        key.change_child(line, |line| line.add_served(0, bytes));
+    }
+
+    /// For ranked work. Defers the rank that has sent so many bytes, if its key has better work waiting.
+    /// So a key's ranks go in order, but none is starved by an endless supply of another.
+    pub fn yield_to_better_ranks(&mut self, flow: &Flow, bytes: u64) {
+        let Some((parent, _)) = self.parent_of(flow) else { return };
+        let news = match flow.rank {
+            Rank::History => parent.children.get(&line_id(NEWS_LINE)).map(Box::as_ref),
+            _ => Some(&*parent),
+        };
+        let better =
+            (0..flow.rank as usize).filter(|rank| news.is_some_and(|news| news.has(*rank))).count() as u64;
+        self.defer(flow, better * YIELDING_WEIGHT * bytes);
+    }
+
+    /// The node above the one that `flow` came from, and the id of that one there.
+    fn parent_of(&mut self, flow: &Flow) -> Option<(&mut FairQueueNode<T>, u64)> {
+        let (line, above) = flow.path.split_last()?;
         let key = above.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
-        key.and_then(|key| key.change_child(*line, |line| line.served += bytes));
+        key.map(|key| (key, *line))
     }
 
     /// Drops the last work of the subtree that has the most.
     pub fn evict(&mut self) -> Option<T> {
-        self.root.evict()
+        self.root.evict(|node| node.len)
     }
+
+    /// The same among the work that is spare.
+    pub fn evict_spare(&mut self) -> Option<T> {
+        (self.root.spare() > 0).then(|| self.root.evict(FairQueueNode::spare))?
+    }
+}
+
+/// Even, since keys are odd.
+fn line_id(line: u8) -> u64 {
+    2 * u64::from(line)
+}
+
+/// The part of a key's news for one rank. Spare work has parts of its own.
+fn rank_id(rank: u8, is_spare: bool) -> u64 {
+    2 * u64::from(rank) + u64::from(!is_spare)
 }
 
 /// Drops spans until at most `most` are left, with at most `most_bytes` of addresses. The subtree with the
@@ -155,8 +262,8 @@ impl<T: Schedulable> FairQueueNode<T> {
     fn new() -> Self {
         Self {
             len: 0,
-            urgent: 0,
             served: 0,
+            better: None,
             clock: 0,
             children: BTreeMap::new(),
             turns: Vec::new(),
@@ -167,19 +274,32 @@ impl<T: Schedulable> FairQueueNode<T> {
 
     fn push(&mut self, flow: &[u64], work: T) -> bool {
         self.memory_bytes.take();
-        let is_urgent = work.is_urgent();
+        let (rank, place, is_spare) = (work.rank() as usize, work.place(), work.is_spare());
         let is_new = match flow.split_first() {
             None => self.work.insert(work),
             Some((id, below)) => {
                 let child = self.children.entry(*id).or_insert_with(|| Box::new(Self::new()));
-                if child.len == 0 {
-                    child.served = child.served.max(self.clock);
+                if !child.has(rank) {
+                    let served = match rank {
+                        HISTORY => &mut child.served,
+                        _ => &mut child.better.get_or_insert_default().served[rank],
+                    };
+                    *served = self.clock.max(*served);
                 }
                 self.change_child(*id, |child| child.push(below, work)) == Some(true)
             }
         };
+        if is_new && rank < HISTORY {
+            let (best, better) = (self.best_rank(), self.better.get_or_insert_default());
+            better.place = match best {
+                Some(best) if best < rank => better.place,
+                Some(best) if best == rank => better.place.min(place),
+                _ => place,
+            };
+            better.counts[rank] += 1;
+            better.spare += u32::from(is_spare);
+        }
         self.len += usize::from(is_new);
-        self.urgent += usize::from(is_new && is_urgent);
         is_new
     }
 
@@ -211,10 +331,37 @@ impl<T: Schedulable> FairQueueNode<T> {
 
     /// Among the children that have work.
     fn least_served(&self) -> Option<u64> {
-        match self.urgent {
-            0 => self.turns.last().map(|(turn, _)| turn - URGENT_CREDIT_BYTES),
-            _ => self.children.values().filter(|child| child.len > 0).map(|child| child.served).min(),
+        let served = |child: &Self| Some(child.served_in(child.best_rank()?));
+        match self.best_rank()? == HISTORY {
+            true => served(&self.children[&self.turns.last()?.1]),
+            false => self.children.values().filter_map(|child| served(child)).min(),
         }
+    }
+
+    fn best_rank(&self) -> Option<usize> {
+        let better =
+            self.better.as_ref().and_then(|better| better.counts.iter().position(|count| *count > 0));
+        better.or((self.len > 0).then_some(HISTORY))
+    }
+
+    /// Whether work of this rank waits.
+    fn has(&self, rank: usize) -> bool {
+        let counts = self.better.as_ref().map_or([0; HISTORY], |better| better.counts);
+        counts.get(rank).map_or(self.len > counts.iter().sum::<u32>() as usize, |count| *count > 0)
+    }
+
+    fn spare(&self) -> usize {
+        self.better.as_ref().map_or(0, |better| better.spare as usize)
+    }
+
+    fn served_in(&self, rank: usize) -> u64 {
+        *self.better.as_ref().and_then(|better| better.served.get(rank)).unwrap_or(&self.served)
+    }
+
+    /// Counts the bytes against this rank and all worse ones.
+    fn add_served(&mut self, rank: usize, bytes: u64) {
+        let better = self.better.iter_mut().flat_map(|better| &mut better.served[rank..]);
+        better.chain([&mut self.served]).for_each(|served| *served += bytes);
     }
 
     /// Changes a child, if it is still there, and keeps `turns` in step.
@@ -241,6 +388,7 @@ impl<T: Schedulable> FairQueueNode<T> {
         // A B-tree has a first block of eleven places, and its others are at least half full.
         let places = |len: usize| if len == 0 { 0 } else { 12.max(2 * len) };
         let own = size_of::<Self>()
+            + self.better.as_deref().map_or(0, size_of_val)
             + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
             + places(self.turns.len()) * size_of::<(u64, u64)>() / 2
             + places(self.work.len()) * size_of::<T>();
@@ -250,16 +398,26 @@ impl<T: Schedulable> FairQueueNode<T> {
 
     /// `None` if it has no work.
     fn turn(&self) -> Option<u64> {
-        (self.len > 0).then(|| self.served + if self.urgent > 0 { 0 } else { URGENT_CREDIT_BYTES })
+        let best = self.best_rank()?;
+        let place = self.better.as_ref().filter(|_| best < HISTORY).map_or(0, |better| better.place);
+        let is_own_news = !self.work.is_empty() && best < HISTORY;
+        let wait = match T::IS_RANKED {
+            true if is_own_news => best as u64 * OWN_HEAD_START_BYTES,
+            true => HEAD_START_BYTES[0] - HEAD_START_BYTES[best],
+            false => u64::from(best > 0) * URGENT_CREDIT_BYTES,
+        };
+        Some(self.served_in(best) + wait + u64::from(place))
     }
 
-    fn charge(&mut self, flow: &[u64], bytes: u64) {
+    fn charge(&mut self, flow: &[u64], rank: Rank, bytes: u64) {
         // Idle children are remembered only so that a short pause does not reset their share.
         const IDLE_KEPT: usize = 32;
-        self.served += bytes;
+        // It had its turn for its best rank, whichever it then sent.
+        let best = self.best_rank().map_or(rank as usize, |best| best.min(rank as usize));
+        self.add_served(best, bytes);
         self.memory_bytes.take();
         if let Some((id, below)) = flow.split_first() {
-            self.change_child(*id, |child| child.charge(below, bytes));
+            self.change_child(*id, |child| child.charge(below, rank, bytes));
         }
         if self.len == 0 || self.children.len() > 2 * self.len + IDLE_KEPT {
             self.children.retain(|_, child| child.len > 0);
@@ -267,9 +425,9 @@ impl<T: Schedulable> FairQueueNode<T> {
         }
     }
 
-    fn evict(&mut self) -> Option<T> {
-        let evicted = match self.children.iter().max_by_key(|(_, child)| child.len) {
-            Some((&id, _)) => self.change_child(id, Self::evict).flatten(),
+    fn evict(&mut self, count: fn(&Self) -> usize) -> Option<T> {
+        let evicted = match self.children.iter().max_by_key(|(_, child)| count(child)) {
+            Some((&id, _)) => self.change_child(id, |child| child.evict(count)).flatten(),
             None => self.work.pop_last(),
         };
         self.children.retain(|_, child| child.len > 0);
@@ -279,7 +437,10 @@ impl<T: Schedulable> FairQueueNode<T> {
     fn forget(&mut self, work: &T) {
         self.memory_bytes.take();
         self.len -= 1;
-        self.urgent -= usize::from(work.is_urgent());
+        if let Some(better) = self.better.as_mut().filter(|_| work.rank() < Rank::History) {
+            better.counts[work.rank() as usize] -= 1;
+            better.spare -= u32::from(work.is_spare());
+        }
     }
 }
 
@@ -358,6 +519,93 @@ mod tests {
         (0..50).for_each(|number| queue.push(Step::Rest, &[key(0), key(10 + number)], (true, 't', number)));
         (0..49).for_each(|_| _ = queue.evict());
         assert_eq!(serve(&mut queue, 2, 100).matches('h').count(), 1);
+    }
+
+    /// Its rank, who it belongs to, and a serial number. All but history is spare.
+    impl Schedulable for (Rank, char, u32) {
+        const IS_RANKED: bool = true;
+
+        fn is_urgent(&self) -> bool {
+            self.0 == Rank::RevokedMember
+        }
+
+        fn rank(&self) -> Rank {
+            self.0
+        }
+
+        fn is_spare(&self) -> bool {
+            self.0 != Rank::History
+        }
+    }
+
+    fn serve_ranked(queue: &mut FairQueue<(Rank, char, u32)>, turns: usize, bytes: u64) -> String {
+        let turn = |_| {
+            let (flow, (_, owner, _)) = queue.pop(|_| true).unwrap();
+            queue.charge(&flow, bytes);
+            queue.yield_to_better_ranks(&flow, bytes);
+            owner
+        };
+        (0..turns).map(turn).collect()
+    }
+
+    const ALL_RANKS: [(Rank, char); RANKS] = [
+        (Rank::RevokedMember, 'm'),
+        (Rank::Removal, 'r'),
+        (Rank::Head, 'h'),
+        (Rank::RevokedSubkey, 's'),
+        (Rank::History, 'o'),
+    ];
+
+    #[test]
+    fn one_keys_ranks_go_in_order_and_none_is_starved() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        ALL_RANKS.iter().rev().for_each(|(rank, name)| queue.push(Step::Rest, &[key(0)], (*rank, *name, 0)));
+        assert_eq!(serve_ranked(&mut queue, RANKS, 100), "mrhso");
+        for ((rank, name), number) in itertools::iproduct!(ALL_RANKS, 0..1000) {
+            queue.push(Step::Rest, &[key(0)], (rank, name, number));
+        }
+        let served = serve_ranked(&mut queue, 1000, 1000);
+        let counts = ALL_RANKS.map(|(_, name)| served.matches(name).count());
+        assert!(
+            counts[0] > 700 && counts[..4].is_sorted_by(|a, b| a > b) && counts[RANKS - 1] > 20,
+            "{counts:?}"
+        );
+    }
+
+    #[test]
+    fn news_does_not_wait_for_others_to_match_its_signers_history() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        for (owner, number) in itertools::iproduct!(0..25, 0..10) {
+            queue.push(Step::Rest, &[key(owner)], (Rank::History, char::from(b'A' + owner as u8), number));
+        }
+        let first = serve_ranked(&mut queue, 1, 30_000).as_bytes()[0];
+        queue.push(Step::Rest, &[key((first - b'A').into())], (Rank::Removal, 'r', 0));
+        assert_eq!(serve_ranked(&mut queue, 1, 100), "r");
+    }
+
+    #[test]
+    fn no_mix_of_ranks_enlarges_a_subtrees_share() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..2000).for_each(|number| queue.push(Step::Rest, &[key(1)], (Rank::History, 'o', number)));
+        let mut served = String::new();
+        for number in 0..1000 {
+            let (rank, _) = ALL_RANKS[number as usize % RANKS];
+            queue.push(Step::Rest, &[key(0), key(10 + number % 7)], (rank, 't', number));
+            served += &serve_ranked(&mut queue, 1, 1000);
+        }
+        assert!(served.matches('o').count() >= 495, "{served}");
+    }
+
+    #[test]
+    fn only_spare_work_is_evicted_as_such_and_from_the_subtree_with_most() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..100).for_each(|number| queue.push(Step::Rest, &[key(1)], (Rank::History, 'o', number)));
+        queue.push(Step::Rest, &[key(1)], (Rank::Removal, 'h', 0));
+        (0..50)
+            .for_each(|number| queue.push(Step::Rest, &[key(0), key(number)], (Rank::Removal, 't', number)));
+        assert!((0..49).all(|_| queue.evict_spare().unwrap().1 == 't'));
+        assert_eq!(std::iter::from_fn(|| queue.evict_spare()).count(), 2);
+        assert_eq!(queue.len(), 100);
     }
 
     /// Its line, its number, and the memory that it points to.
@@ -452,9 +700,9 @@ mod tests {
     fn the_same_work_is_queued_once() {
         let mut queue = FairQueue::new(&[7; 32]);
         (0..2).for_each(|_| queue.push(Step::Rest, &[key(0)], (false, 'u', 0)));
-        assert_eq!((queue.len(), queue.root.urgent), (1, 1));
+        assert_eq!((queue.len(), queue.root.has(0)), (1, true));
         queue.evict();
-        assert_eq!((queue.len(), queue.root.urgent, queue.root.children.len()), (0, 0, 0));
+        assert_eq!((queue.len(), queue.root.has(0), queue.root.children.len()), (0, false, 0));
     }
 
     #[test]

@@ -153,15 +153,6 @@ pub(crate) fn all_rosters(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Roster))
 }
 
-pub(super) fn is_of_roster(address: &[u8]) -> bool {
-    address.get(1..).is_some_and(|path| split_chain(path).1.starts_with(&[0, Class::Roster as u8]))
-}
-
-/// The id of the item with this address.
-pub(crate) fn id_at(address: &[u8]) -> Option<FactId> {
-    address.last_chunk().copied().map(FactId)
-}
-
 /// All the rosters that it signed for the same team as the one at `address`.
 pub(crate) fn rosters_beside(signer: &Subtree, address: &[u8]) -> Span {
     let class = Tier::Rest.class(signer, Class::Roster);

@@ -77,11 +77,16 @@ impl View {
         Ok(())
     }
 
-    /// The keys that joined the queue last, and have no live enrollment.
-    pub(crate) fn latest_unmarked(&self, most: u64) -> Result<Vec<Key>> {
+    /// Of the `most` entries of the queue that come before the number `end`, the keys that have no live enrollment, latest
+    /// first. `end` is moved back past them.
+    pub(crate) fn unmarked_before(&self, end: &mut u64, most: u64) -> Result<Vec<Key>> {
         let (queue, mut keys) = (&self.revoked.unmarked, Vec::new());
-        let first = queue.end.saturating_sub(most).max(queue.start);
-        for at in self.unmarked_from(first, queue.end.saturating_sub(first))? {
+        let last = queue.end.min(*end);
+        *end = last.saturating_sub(most).max(queue.start);
+        if *end >= last {
+            return Ok(keys);
+        }
+        for at in self.unmarked_from(*end, last - *end)?.into_iter().rev() {
             if let Some(key) = self.read(at)?.fact.subject()
                 && !self.is_enrolled(&key)?
             {

@@ -1,6 +1,9 @@
 //! Records what a meeting has agreed on, or that its peer has refused this device.
 
+use std::collections::HashSet;
 use std::time::Duration;
+
+use itertools::Itertools;
 
 use crate::device::{Device, Error};
 use crate::freshness::CalledRevoked;
@@ -27,22 +30,49 @@ impl Device {
             Ok(own.is_disowned.then_some(own.as_of))
         };
         if let Some(time) = ends_up_to().unwrap_or(Some(Duration::MAX)) {
-            self.0.agreements.lock().end_up_to(time);
+            let mut agreements = self.0.agreements.lock();
+            agreements.was_refused = true;
+            agreements.end_up_to(time);
+            drop(agreements);
             self.store().notify();
         }
     }
 
+    /// A failed read has kept this device from looking at facts that had arrived, and any of them may have been a revocation.
+    /// No peer can bring that about, so no agreement so far gives another answer.
+    pub(super) fn note_dropped_unread(&self) {
+        self.0.agreements.lock().end_up_to(self.clock().uptime());
+        self.store().notify();
+    }
+
     /// No agreement so far gives a yes for the admins and devices that a peer has called revoked, in a meeting that has not
     /// brought their revocations.
-    pub(super) fn note_called_revoked(&self, peer: &Subtree, names: &[[u8; 8]]) {
+    pub(super) fn note_called_revoked(&self, meeting: u64, peer: &Subtree, names: &[[u8; 8]], is_over: bool) {
         let look_up = |name: &[u8; 8]| {
             let known = self.trust().ok().and_then(|trust| CalledRevoked::look_up(&trust, peer, name).ok());
             known.unwrap_or_else(|| vec![CalledRevoked::Unread { peer: peer.clone(), name: *name }])
         };
-        let keys = Vec::from_iter(names.iter().flat_map(look_up));
-        if !keys.is_empty() {
-            self.0.agreements.lock().note_called_revoked(keys, self.clock().uptime());
+        let mut new = Vec::from_iter(names.iter().flat_map(look_up).unique());
+        let (mut settled, before) = (HashSet::new(), self.0.agreements.lock().called_revoked.clone());
+        if before.len() + new.len() > CalledRevoked::MOST
+            && let Ok(trust) = self.trust()
+        {
+            let is_settled = |it: &&CalledRevoked| matches!(it.live_key(&trust), Ok(None));
+            settled.extend(before.iter().map(|(it, _)| it).filter(is_settled));
         }
+        // Most of them will have been revoked by its end, and what is widened for good could not be narrowed again.
+        let meanwhile = CalledRevoked::WhileMeeting { peer: peer.clone(), meeting };
+        let is_wide = before.len() - settled.len() + new.len() > CalledRevoked::MOST
+            || new.iter().any(|it| matches!(it, CalledRevoked::Below(_)));
+        if is_over {
+            settled.insert(&meanwhile);
+        } else if is_wide && !new.is_empty() {
+            new = vec![meanwhile.clone()];
+        }
+        let (now, mut agreements) = (self.clock().uptime(), self.0.agreements.lock());
+        let earlier = agreements.called_revoked.iter().filter(|(it, _)| !settled.contains(it)).cloned();
+        let all = CalledRevoked::within_cap(new.into_iter().map(|it| (it, now)).chain(earlier));
+        agreements.called_revoked = all.into();
     }
 
     /// Records a meeting's agreement if its peer is trusted, and returns whether it did.

@@ -12,7 +12,7 @@ use super::worker::Worker;
 use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
-use crate::meeting::{Brought, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
+use crate::meeting::{Brought, Fault, Host, Job, Meeting, MeetingFindings, Outcome, Report, Share, Side};
 use crate::store::{Generation, StoreError, Subtree};
 
 /// One side of a meeting, over any reliable byte stream.
@@ -221,10 +221,13 @@ impl Session {
             return self.report();
         }
         self.work(0, Meeting::drain_received);
+        self.keep_last_revocations();
         let meeting = self.budgeted.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
         let (peer, names) = std::mem::take(&mut *self.called_revoked.lock());
-        self.device.note_called_revoked(&peer, &names);
+        if !peer.is_empty() {
+            self.device.note_called_revoked(meeting, &peer, &names, true);
+        }
         let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
             self.device.note_reach(shared, self.brought.parts());
@@ -232,6 +235,17 @@ impl Session {
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
+    }
+
+    /// A meeting that was cut for its memory gets no further turn, and may have no worker.
+    fn keep_last_revocations(&self) {
+        let (pipeline, turns) =
+            (self.budgeted.meeting.lock().pipeline().clone(), self.budgeted.worker_turns());
+        let turn = turns.outside();
+        while pipeline.work_on(&self.device.host_in(pipeline.generation(), &turn), Job::CommitPushed) {}
+        if pipeline.take_dropped_unread() {
+            self.device.note_dropped_unread();
+        }
     }
 
     /// Whether this is a forked copy. That must send nothing either: it would use its parent's nonces again.
@@ -309,14 +323,29 @@ impl Session {
     }
 
     fn act_on(&self, meeting: &mut Meeting) {
-        let (MeetingFindings { full, retracted, agreement, refused_with, called_revoked }, agreements) =
-            (meeting.take_findings(), &self.device.0.agreements);
+        let MeetingFindings {
+            full,
+            retracted,
+            agreement,
+            refused_with,
+            called_revoked,
+            has_revocations_below_peer,
+        } = meeting.take_findings();
+        let agreements = &self.device.0.agreements;
+        if meeting.pipeline().take_dropped_unread() {
+            self.device.note_dropped_unread();
+        }
         if let Some((peer, names)) = called_revoked {
             // A link that goes silent ends late. They are noted again then, since not all may have had a place.
-            self.device.note_called_revoked(&peer, &names);
+            self.device.note_called_revoked(meeting.id, &peer, &names, false);
             let all = &mut *self.called_revoked.lock();
             all.0 = peer;
             all.1.extend(names);
+        }
+        if has_revocations_below_peer {
+            // Its own key stood for those.
+            let (peer, names) = &mut *self.called_revoked.lock();
+            names.retain(|name| peer.last().is_none_or(|own| !own.0.starts_with(name)));
         }
         full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
         retracted

@@ -66,7 +66,7 @@ impl Worker {
             }
         }
         // A session that was cut for its memory, or is dropped, would not do this itself.
-        self.work_on(Job::CommitPushed);
+        while self.work_on(Job::CommitPushed) {}
     }
 
     pub(crate) fn stop(&self) {

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::limits::MAX_CHAIN;
 use crate::ingest::{Evidence, MAX_NAMED_KEYS, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
@@ -24,7 +23,7 @@ use crate::store::{self, Position, Subtree, SubtreeSet, View, busiest_subtree, i
 /// Its number on the wire.
 pub const NUMBER: u8 = 66;
 /// The most subtrees in each of its lists.
-const MAX_PARTS: usize = 16;
+pub const MAX_PARTS: usize = 16;
 /// The most that a side sends in a meeting: one for each subtree that either knows to be full, or its peer has declined in.
 const MAX_ACCOUNTS: usize = 3 * MAX_NAMED_SUBTREES;
 /// The marks are read in so many parts. Each time but the last, a crowd is set aside.
@@ -116,13 +115,7 @@ impl LeftBehind {
         RevokedIn { named, unnamed }: RevokedIn,
     ) -> Result<(Vec<ShortId>, Vec<Subtree>)> {
         self.heard += 1;
-        let names: usize = named.0.iter().map(|(_, keys)| keys.0.len()).sum();
-        let mut subtrees = named.0.iter().map(|(subtree, _)| subtree).chain(&unnamed.0);
-        if self.heard > MAX_ACCOUNTS
-            || names > MAX_NAMED_KEYS
-            || named.0.len().max(unnamed.0.len()) > MAX_PARTS
-            || subtrees.any(|subtree| subtree.len() > MAX_CHAIN + 1)
-        {
+        if self.heard > MAX_ACCOUNTS {
             return Err(Failure::Protocol("it names too many revoked keys"));
         }
         let (without_room, with_room): (Vec<_>, Vec<_>) =

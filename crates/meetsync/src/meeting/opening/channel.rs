@@ -84,7 +84,6 @@ impl Offer {
     pub const SEVERAL_QUESTIONS: u32 = 1 << 7;
     /// The sender can take up again the subtrees that were left out for their late facts.
     pub const SWEEPS_CHANGED: u32 = 1 << 8;
-
     /// The sender is partial, and never keeps the whole subtree of a root.
     pub const KEEPS_NARROWLY: u32 = 1 << 11;
 

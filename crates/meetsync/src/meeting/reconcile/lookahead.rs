@@ -19,6 +19,7 @@ use crate::store::address::Tier;
 pub struct Lookahead {
     /// What had crossed when the spans' expected bytes were last brought up to date.
     bytes_accounted: u64,
+    bytes_of_search: u64,
     /// In both directions.
     throughput: Throughput,
     began: Option<Duration>,
@@ -36,11 +37,13 @@ impl Lookahead {
     /// new spans start at the link's rate, even while one with huge facts is slow to end.
     pub fn account(&mut self, context: &ExchangeContext, open: &mut BTreeMap<SpanId, OpenSpan>) {
         let total = context.bytes_on_link();
-        let mut crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
+        let crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
         let (began, now) = (*self.began.get_or_insert(context.host.now), context.host.now);
         if crossed > 0 {
             self.throughput.add(crossed as usize, began..now, WINDOW_HORIZON);
         }
+        let total = context.bytes_of_search();
+        let mut crossed = total - std::mem::replace(&mut self.bytes_of_search, total);
         for open in open.values_mut().filter(|open| matches!(open.state, SpanState::Moving(_))) {
             let part = crossed.min(open.expected_bytes);
             open.expected_bytes -= part;

@@ -158,10 +158,10 @@ impl Reconciler {
         }
     }
 
-    /// Whether this is the leader, it has found a backlog, and no search for revocations needs the link.
-    pub fn is_in_backlog(&self, moved_bytes: u64) -> bool {
-        let Self::Leader(leader) = self else { return false };
-        (leader.has_backlog || moved_bytes > BACKLOG_BYTES) && !leader.is_searching_for_revocations()
+    /// Whether it has found a backlog, or so many bytes show one, and no search for revocations needs the link.
+    pub fn is_in_backlog(&self, bytes: u64) -> bool {
+        let Self::Leader(leader) = self else { return bytes > BACKLOG_BYTES };
+        (leader.has_backlog || bytes > BACKLOG_BYTES) && !leader.is_searching_for_revocations()
     }
 
     /// The follower waits for the leader to hang up, unless they had the same items from the start.
@@ -232,6 +232,11 @@ impl ExchangeContext<'_> {
     /// The bytes of facts that have crossed in either direction, whatever became of them.
     fn bytes_on_link(&self) -> u64 {
         self.inbox.packed_bytes + self.outbox.packed_bytes
+    }
+
+    /// Those of them that were not news. A span is neither through nor overdue because news has overtaken it.
+    fn bytes_of_search(&self) -> u64 {
+        self.bytes_on_link() - self.inbox.news_bytes - self.outbox.news_bytes
     }
 }
 

@@ -242,7 +242,7 @@ impl OpenSpan {
         }));
         // Many answers depend on a whole tier, so its deadline does not allow for the other spans.
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
-        let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
+        let overdue_at = context.bytes_of_search() + 2 * ahead + context.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
         let moving =
             Moving { check, awaited, looked_at: None, is_served, must_be_served, differing, overdue_at };
@@ -263,7 +263,7 @@ impl OpenSpan {
         let Some(sent_all) = context.outbox.delivered(id).filter(|_| has_come) else {
             // One key's huge facts must not keep those of others from being agreed.
             let is_overdue =
-                context.bytes_on_link() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
+                context.bytes_of_search() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
             return Ok(is_overdue.then_some(End::MustDivide));
         };
         Ok(Some(if has_all && sent_all && digest.fingerprint(&context.parameters.salt) == *theirs {

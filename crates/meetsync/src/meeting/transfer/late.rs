@@ -12,12 +12,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::{Inbox, ItemRef, Outbox};
+use super::{Inbox, ItemRef, prefix};
 use crate::fact::{Fact, Key};
+use crate::meeting::codec::ShortId;
 use crate::meeting::keeps::Keeps;
-use crate::meeting::limits::{EAGER_REVOCATIONS, MAX_DISTURBED_SWEEPS};
+use crate::meeting::limits::MAX_DISTURBED_SWEEPS;
 use crate::meeting::{Result, Side};
-use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree, in_fair_order};
+use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree};
 
 pub struct LateFacts {
     /// What came before the log ended here has been dealt with.
@@ -34,12 +35,6 @@ pub struct LateFacts {
     /// The store at link-up, or when subtrees were taken up. It is kept until the revocations of the keys that lacked
     /// marks then have been sent.
     at_first: Option<View>,
-    /// The revocations of admins and devices that no agreement depends on, each with its key's subtree. In a long meeting
-    /// the peer should not have to wait for the next one.
-    news: Vec<(Subtree, Position)>,
-    /// The last of those that was sent, if others had to stay behind. They wait until it is acknowledged, so that a thief's
-    /// cannot fill the link.
-    news_sent: Option<ItemRef>,
 }
 
 /// The late facts that must be sent ahead of anything else.
@@ -49,13 +44,16 @@ pub struct DueFacts {
     pub is_owed: bool,
     /// Where the enrollments among them lie that had been pending.
     pub released: Vec<Range<Position>>,
+    /// The first bytes of revoked admins and devices that no agreement depends on. Their marks are to be queued, so that in
+    /// a long meeting the peer need not wait for the next.
+    pub news: Vec<ShortId>,
     /// All the subtrees that had too many late facts, if that list has changed.
     pub left_out: Option<SubtreeSet>,
 }
 
 impl LateFacts {
     pub fn new(view: View) -> Self {
-        let (asked, released, sent, left_out, news, news_sent) = Default::default();
+        let (asked, released, sent, left_out) = Default::default();
         Self {
             seen_up_to: view.end(),
             asked,
@@ -64,8 +62,6 @@ impl LateFacts {
             left_out,
             times_taken_up: 0,
             at_first: Some(view),
-            news,
-            news_sent,
         }
     }
 
@@ -92,23 +88,18 @@ impl LateFacts {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let chains = self
-            .sent
-            .iter()
-            .chain(self.news.iter().map(|(subtree, _)| subtree))
-            .map(|chain| 2 * size_of::<Subtree>() + size_of_val(&chain[..]));
+        let chains = self.sent.iter().map(|chain| 2 * size_of::<Subtree>() + size_of_val(&chain[..]));
         // A fact is held both as bytes and decoded.
         let facts = self.released.iter().map(|fact| 3 * fact.bytes().len());
         2 * size_of::<Key>() * self.asked.len() + chains.chain(facts).sum::<usize>()
     }
 
-    /// The inbox tells what the peer has already. If the outbox has room, this adds new revocations that no agreement depends on.
+    /// The inbox tells what the peer has already.
     pub fn take_due(
         &mut self,
         view: &View,
         side: Side,
         Inbox { known_revoked, shown, .. }: &Inbox,
-        outbox: &Outbox,
         keeps: &Keeps,
     ) -> Result<DueFacts> {
         let left_out_before = self.left_out.clone();
@@ -116,7 +107,7 @@ impl LateFacts {
         for key in &asked {
             items.extend(view.revoking(key)?.map(|record| ItemRef::Mark(record.at)));
         }
-        let mut released = Vec::new();
+        let (mut released, mut news) = (Vec::new(), Vec::new());
         for fact in std::mem::take(&mut self.released) {
             if let Some(record) = view.get(&fact.id())?
                 && let Some(item) = self.item_for(view, &record)?
@@ -161,38 +152,16 @@ impl LateFacts {
                 }
                 if is_news(&record) && self.cuts_off_what_counts(view, &record, leaders)? {
                     items.push(ItemRef::Mark(record.at));
-                } else if let Some(key) = record.fact.revoked_key().filter(|_| is_news(&record)) {
-                    self.news.extend(view.first_subtree(&key)?.map(|subtree| (subtree, record.at)));
-                    self.share_news_beyond(2 * view.caps().late_facts, view);
+                } else if let Some(key) = record.fact.revoked_key().filter(|_| is_news(&record))
+                    && view.is_enrolled(&key)?
+                {
+                    news.push(prefix(&key.0));
                 }
             }
-            self.share_news_beyond(EAGER_REVOCATIONS, view);
         }
         let is_owed = is_owed && !items.is_empty();
-        if outbox.has_room_for_news() && !self.news_sent.is_some_and(|item| outbox.is_unacknowledged(item)) {
-            let most = items.len() + EAGER_REVOCATIONS;
-            while items.len() < most && !self.news.is_empty() {
-                let record = view.read(self.news.remove(0).1)?;
-                if let Some(key) = record.fact.revoked_key().filter(|_| is_news(&record))
-                    && view.is_enrolled(&key)?
-                    && !items.contains(&ItemRef::Mark(record.at))
-                {
-                    items.push(ItemRef::Mark(record.at));
-                }
-            }
-            self.news_sent = items.last().copied().filter(|_| !self.news.is_empty());
-        }
         let left_out = (*self.left_out != *left_out_before).then(|| self.left_out.clone());
-        Ok(DueFacts { items, is_owed, released, left_out })
-    }
-
-    /// If there is more news than `most`, the subtrees take turns, so that a thief's delays and displaces only its own.
-    /// What is beyond the cap waits for the next meeting.
-    fn share_news_beyond(&mut self, most: usize, view: &View) {
-        if self.news.len() > most {
-            self.news = in_fair_order(std::mem::take(&mut self.news), 1, |(subtree, _)| (subtree, 1));
-            self.news.truncate(view.caps().late_facts.max(EAGER_REVOCATIONS));
-        }
+        Ok(DueFacts { items, is_owed, released, news, left_out })
     }
 
     /// What to send for a record, if anything.

@@ -8,10 +8,12 @@
 //! Facts leave through the `outbox`. They arrive through the `inbox`, which has the `pipeline` check and commit them.
 
 mod attempt;
+pub(super) mod called_revoked;
 pub(super) mod full;
 pub mod group;
 mod inbox;
 pub(super) mod late;
+pub(super) mod naming;
 pub(super) mod news;
 mod outbox;
 mod packing;
@@ -28,7 +30,9 @@ use std::hash::Hash;
 
 pub use attempt::ItemRef;
 pub use inbox::Inbox;
-pub use outbox::Outbox;
+#[allow(unused_imports, reason = "for the comparison of heads")]
+pub use outbox::Head;
+pub use outbox::{Named, Outbox};
 pub use packing::{Member, Members, Packed, Packer, Prefix, Revoker, Style, prefix};
 pub use pipeline::{Job, Pipeline};
 pub use unpacking::{Groups, Unpacker};

@@ -1,135 +1,143 @@
-//! Moves each side's latest rosters, revocations of subkeys and enrollments ahead of a backlog.
+//! Finds the news that is to overtake a backlog. The outbox then ranks it within its signer's share of the link.
 //!
-//! The search goes through a backlog subtree by subtree, and may come to a removal last. So once the leader has found
-//! one, each side names its latest items, and the other asks for those that it lacks. This is only a shortcut.
-//! An orphan is no item, so the latest of those are named by their keys, and the peer probes for those that it trusts.
-//!
-//! An admin also names the revoked keys below her ahead of their revocations. She could revoke them anyway, so if the link
-//! goes in between, her word is enough to stop a yes.
+//! The search goes through a backlog subtree by subtree, and may come to a removal last. So once a backlog shows, each side
+//! names its news page by page, for as long as the meeting lasts, and the other asks for what it lacks. Rosters and enrollments
+//! are named by their ids. Revocations are named by their keys, since the peer needs those of the keys that it trusts,
+//! whether or not this side has their enrollments. No answer rests on any of this.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Outbox, prefix};
-use crate::fact::Key;
-use crate::meeting::codec::{List, ShortId, short};
-use crate::meeting::leftovers::probe::trusted_among;
-use crate::meeting::limits::{MANY_REVOCATIONS, MAX_LIST};
+use super::called_revoked::CalledRevoked;
+use super::naming::{Asked, NAMES_AT_ONCE, Naming, NamingContext, Page};
+use super::outbox::Named;
+use super::{Inbox, Outbox, prefix};
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::leftovers::probe::{self, trusted_among};
+use crate::meeting::limits::{BYTES_PER_ITEM, EAGER_BYTES_EACH};
 use crate::meeting::message::Message;
-use crate::meeting::progress::MeetingProgress;
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{self, Tier};
-use crate::store::{Item, View};
+use crate::store::{NewsKind, Subtree, View};
 
 pub const NUMBER: u8 = 73;
-const NAMES_LOOKED_UP: usize = 96;
-const ORPHANS_NAMED: usize = 32;
+/// A peer that takes only one page looks up so many of its keys.
+const KEYS_IN_ONLY_PAGE: usize = 32;
+/// So many of the peer's names are looked up in any case, and one more for so many bytes of facts that cross.
+const FIRST_LOOKUPS: u64 = 512;
+const BYTES_FOR_LOOKUP: u64 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NewsMessage {
-    /// Each side says these two at most once.
+    /// The short ids of rosters and enrollments.
     Names(List<ShortId>),
     Want(List<ShortId>),
-    /// The first bytes of keys below the sender's own, whose revocations are about to follow.
+    /// The first bytes of keys below the sender's own, whose revocations are about to follow. Its own stands for too many.
+    /// The empty list, ahead of its first names, says that the sender takes any number of pages.
     RevokedBelow(List<ShortId>),
-    /// The first bytes of the latest revoked keys of which the sender has no live enrollment. It is said at most once.
+    /// The first bytes of revoked keys, which need not have an enrollment at the sender.
     Orphans(List<ShortId>),
 }
 
-#[derive(Default)]
 pub struct News {
-    /// What the peer may still ask for. `None` until this side has named its items.
-    offered: Option<Vec<ShortId>>,
-    has_heard_names: bool,
-    has_heard_orphans: bool,
-    /// The first bytes of the keys that the peer has called revoked, until they are reported, and how many there were.
-    pub called_revoked: Vec<ShortId>,
-    times_called: usize,
+    naming: Naming,
+    /// The peer has said that it takes more than one page.
+    has_pages: bool,
+    /// The names that did not fit the first page, until it has.
+    held_back: Page,
+    /// Either side has found a backlog.
+    pub is_due: bool,
+    looked_up: u64,
+    pub called_revoked: CalledRevoked,
 }
 
 impl News {
-    /// Names this side's latest items in the spans that are still open, and its latest orphans, unless it has already.
-    pub fn name(&mut self, view: &View, progress: &MeetingProgress) -> Vec<Message> {
-        if self.offered.is_some() {
+    pub fn new(view: &View) -> Self {
+        let (called_revoked, held_back) = Default::default();
+        Self {
+            naming: Naming::new(view),
+            has_pages: false,
+            held_back,
+            is_due: false,
+            looked_up: 0,
+            called_revoked,
+        }
+    }
+
+    /// The next page of this side's names, if one is due.
+    pub fn name(&mut self, context: &NamingContext) -> Vec<Message> {
+        let is_first = !self.naming.has_begun();
+        if !self.is_due || !(is_first || self.has_pages) {
             return Vec::new();
         }
-        let open = view.latest_items().filter(|address| progress.is_open_at(address));
-        let names = self.offered.insert(open.filter_map(address::id_at).map(|id| short(&id)).collect());
-        // A record that cannot be read must not end every meeting here.
-        let orphans = view.latest_unmarked(ORPHANS_NAMED as u64).unwrap_or_default();
-        let orphans = (!orphans.is_empty()).then(|| NewsMessage::Orphans(prefixes(&orphans).collect()));
-        [NewsMessage::Names(List(names.clone()))].into_iter().chain(orphans).map(Message::News).collect()
+        let Page { mut ids, mut keys } = self.naming.next_page(context);
+        if self.has_pages {
+            ids.splice(..0, self.held_back.ids.drain(..));
+            keys.splice(..0, self.held_back.keys.drain(..));
+        } else {
+            self.held_back.ids = ids.split_off(ids.len().min(NAMES_AT_ONCE));
+            self.held_back.keys = keys.split_off(keys.len().min(KEYS_IN_ONLY_PAGE));
+        }
+        let takes_pages = is_first.then(|| NewsMessage::RevokedBelow(List::default()));
+        // The first tells the peer of the backlog, even if it is empty.
+        let empty = (is_first && ids.is_empty()).then(List::default);
+        let ids = empty.into_iter().chain(List::pages(&ids, NAMES_AT_ONCE)).map(NewsMessage::Names);
+        let keys = List::pages(&keys, NAMES_AT_ONCE).map(NewsMessage::Orphans);
+        takes_pages.into_iter().chain(ids).chain(keys).map(Message::News).collect()
     }
 
-    pub fn note_called_revoked(&mut self, keys: &[ShortId]) {
-        self.called_revoked.extend(keys.iter().take(MAX_LIST.saturating_sub(self.times_called)));
-        self.times_called += keys.len();
-    }
-
-    /// The device keeps those keys until the meeting ends.
     pub fn memory_bytes(&self) -> usize {
-        self.times_called.min(MAX_LIST) * size_of::<ShortId>()
+        self.naming.memory_bytes() + self.called_revoked.memory_bytes()
     }
 
-    /// Returns the replies.
+    /// Returns the reply.
     pub fn hear(
         &mut self,
         host: &Host,
-        progress: &MeetingProgress,
+        peer: &Subtree,
+        inbox: &mut Inbox,
         outbox: &mut Outbox,
         message: NewsMessage,
-    ) -> Result<Vec<Message>> {
-        let view = &host.view()?;
+    ) -> Result<Option<Message>> {
+        let (view, moved_bytes) = (&host.view()?, inbox.packed_bytes + outbox.packed_bytes);
+        let (mut wanted, mut bytes_each) = (Vec::new(), BYTES_PER_ITEM);
         match message {
-            NewsMessage::Names(_) if self.has_heard_names => Err(Failure::OUT_OF_TURN),
             NewsMessage::Names(List(names)) => {
-                self.has_heard_names = true;
-                let mut lacking = Vec::new();
-                for name in names.into_iter().take(NAMES_LOOKED_UP) {
-                    lacking.extend(view.items_named(&name)?.is_empty().then_some(name));
+                self.is_due = true;
+                for name in self.take_paid_for(&names, moved_bytes) {
+                    wanted.extend(view.items_named(name)?.is_empty().then_some(*name));
                 }
-                let want = (!lacking.is_empty()).then_some(NewsMessage::Want(List(lacking)));
-                Ok(want.into_iter().map(Message::News).chain(self.name(view, progress)).collect())
             }
-            NewsMessage::Want(List(wanted)) => {
-                let (offered, mut items) = (self.offered.as_mut().ok_or(Failure::OUT_OF_TURN)?, Vec::new());
-                for name in std::mem::take(offered).iter().filter(|name| wanted.contains(name)) {
-                    items.extend(view.items_named(name)?);
+            NewsMessage::Orphans(List(keys)) => {
+                let trusted = trusted_among(host, self.take_paid_for(&keys, moved_bytes))?;
+                (wanted, bytes_each) =
+                    (trusted.iter().map(|key| prefix(&key.0)).collect(), EAGER_BYTES_EACH as u64);
+                if !self.has_pages && !wanted.is_empty() {
+                    return Ok(Some(outbox.send_probe(host, wanted)));
                 }
-                outbox.push_news(items);
-                Ok(Vec::new())
             }
-            NewsMessage::Orphans(_) if self.has_heard_orphans => Err(Failure::OUT_OF_TURN),
-            NewsMessage::Orphans(List(mut keys)) => {
-                self.has_heard_orphans = true;
-                keys.truncate(ORPHANS_NAMED);
-                let trusted = Vec::from_iter(prefixes(&trusted_among(host, &keys)?));
-                Ok(Vec::from_iter((!trusted.is_empty()).then(|| outbox.send_probe(host, trusted))))
-            }
-            NewsMessage::RevokedBelow(List(keys)) => {
-                self.note_called_revoked(&keys);
-                Ok(Vec::new())
-            }
+            NewsMessage::Want(_) if !self.naming.has_begun() => return Err(Failure::OUT_OF_TURN),
+            NewsMessage::Want(List(names)) => outbox.push_named(view, self.look_up(view, &names)?)?,
+            NewsMessage::RevokedBelow(List(keys)) if keys.is_empty() => self.has_pages = true,
+            NewsMessage::RevokedBelow(List(keys)) => self.called_revoked.note(peer, &keys),
         }
+        inbox.expect_news(wanted.len() as u64 * bytes_each);
+        Ok((!wanted.is_empty()).then_some(Message::News(NewsMessage::Want(List(wanted)))))
     }
-}
 
-fn prefixes(keys: &[Key]) -> impl Iterator<Item = ShortId> {
-    keys.iter().map(|key| prefix(&key.0))
-}
+    /// Those of the peer's `names` that the facts on the link have paid for. An honest peer names no others.
+    fn take_paid_for<'n>(&mut self, names: &'n [ShortId], moved_bytes: u64) -> &'n [ShortId] {
+        let paid_for = (FIRST_LOOKUPS + moved_bytes / BYTES_FOR_LOOKUP).saturating_sub(self.looked_up);
+        let count = names.len().min(paid_for.min(NAMES_AT_ONCE as u64) as usize);
+        self.looked_up += count as u64;
+        &names[..count]
+    }
 
-/// Names the admins and devices below this one whose marks are among `items`, if those take long enough to be cut short.
-pub fn revoked_below(host: &Host, items: &[Item]) -> Result<Option<Message>> {
-    let own = host.link_key.owner();
-    let is_below = |item: &&Item| {
-        Tier::of(&item.address) == Tier::RevokedMembers && address::chain_at(&item.address).contains(&own)
-    };
-    let marks = Vec::from_iter(items.iter().filter(is_below).take(MAX_LIST));
-    if marks.len() < MANY_REVOCATIONS {
-        return Ok(None);
+    fn look_up(&mut self, view: &View, wanted: &[ShortId]) -> Result<Vec<Named>> {
+        let mut all = Vec::new();
+        for Asked { name, kind, is_fresh } in self.naming.take_asked(wanted) {
+            let items = if kind.is_some() { view.items_named(&name)? } else { probe::answers(view, &name)? };
+            let is_removal = kind == Some(NewsKind::Removal);
+            all.extend(items.into_iter().map(|item| Named { item, is_removal, is_fresh }));
+        }
+        Ok(all)
     }
-    let (view, mut keys) = (host.view()?, Vec::new());
-    for mark in marks {
-        keys.extend(view.read(mark.at)?.fact.subject().map(|key| prefix(&key.0)));
-    }
-    Ok(Some(Message::News(NewsMessage::RevokedBelow(List(keys)))))
 }

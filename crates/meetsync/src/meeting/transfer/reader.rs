@@ -74,6 +74,10 @@ impl Reader {
         self.begun.is_some()
     }
 
+    pub fn next_group(&self) -> GroupNumber {
+        self.next_group
+    }
+
     /// All that it has read is committed, so it need hold no facts and no view.
     pub fn rest(&mut self) {
         self.unpacker = None;

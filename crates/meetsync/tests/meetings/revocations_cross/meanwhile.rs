@@ -24,7 +24,6 @@ fn revocations_that_come_together_all_overtake_a_backlog_even_among_a_thiefs() {
 }
 
 #[test]
-#[should_panic(expected = "some wait for the next meeting")] // Known issue: bug 2062.
 fn also_if_they_are_more_than_the_cap_on_late_facts() {
     assert_all_overtake_a_backlog(150);
 }
@@ -201,13 +200,11 @@ fn the_latest_roster_overtakes_a_backlog_of_a_few_long_ones() {
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 5320.
 fn so_it_does_again_from_a_hub_that_got_it_ahead_of_them() {
     assert_removals_overtake_long_rosters(100, 0);
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 5541.
 fn so_does_one_that_is_long_itself() {
     assert_removals_overtake_long_rosters(0, 200);
 }
@@ -278,7 +275,6 @@ fn so_does_a_tablets_latest_although_a_thiefs_have_come_since() {
 }
 
 #[test]
-#[should_panic(expected = "some wait behind the backlog")] // Known issue: bug 3273.
 fn so_do_more_than_are_named() {
     assert_subkeys_overtake(40, 0);
 }
@@ -310,7 +306,6 @@ fn revocations_overtake_a_backlog_although_their_carrier_lacks_the_enrollments()
 }
 
 #[test]
-#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 4102.
 fn so_do_more_orphans_than_are_named() {
     assert_orphans_overtake(40);
 }

@@ -4,6 +4,7 @@ pub mod datagrams;
 pub mod early_reading;
 pub mod many_at_once;
 pub mod meanwhile;
+mod overtaking;
 pub mod partial_carriers;
 pub mod quiet;
 pub mod reach;

@@ -299,7 +299,6 @@ fn an_announcement_of_known_revocations_waits_for_no_worker() {
 }
 
 #[test]
-#[should_panic(expected = "it was dropped")] // Known issue: bug 1240.
 fn a_revocation_that_is_still_packed_is_committed_although_the_meeting_is_cut_for_its_memory() {
     let (net, mut settings) = (Network::new(), settings());
     settings.meeting_memory_bytes = 1 << 20;
@@ -311,4 +310,28 @@ fn a_revocation_that_is_still_packed_is_committed_although_the_meeting_is_cut_fo
     link.taker.receive(&vec![0; 1 << 20]);
     assert_eq!(link.run_to_end()[1].fault, Some(meetsync::Fault::Limit));
     assert!(is_revoked(&taker, &stolen), "it was dropped");
+}
+
+#[test]
+fn no_earlier_agreement_answers_once_a_failed_read_has_dropped_what_arrived() {
+    let (net, disk) = (Network::new(), Arc::new(FaultyDisk::default()));
+    let stolen = net.enroll(&net.teams[7][3], Role::Subkey);
+    let [witness, giver] = [2, 0].map(|team| net.device(&net.teams[team][3], &[stolen.enrollment()]));
+    let taker = net.device_on(disk.clone(), &net.teams[1][3], &[stolen.enrollment()]);
+    taker.prepare_to_stop();
+    net.meet(&witness, &taker, 3.0).assert_both(Outcome::Complete);
+    assert!(taker.is_trusted(&stolen.key()).unwrap());
+    give(&giver, &[net.revoke(&net.teams[7][3], &stolen)]);
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    taker.release_memory().unwrap();
+    disk.time_out(0, 1000);
+    assert!(link.worker.work_on(Job::Unpack));
+    disk.stop_failing();
+    link.run_to_end();
+    maintain(&taker);
+    assert!(!is_revoked(&taker, &stolen) && taker.is_trusted(&stolen.key()).is_err());
+    net.clock.advance(std::time::Duration::from_secs(1));
+    net.meet(&giver, &taker, 3.0).assert_both(Outcome::Complete);
+    assert!(!taker.is_trusted(&stolen.key()).unwrap() && taker.is_trusted(&net.teams[7][3].key()).unwrap());
 }

@@ -1,4 +1,4 @@
-//! A peer has the latest items looked up, and sent ahead of the others, only once.
+//! A peer has only so many names looked up, and only what was named is sent ahead of the rest.
 
 use meetsync::Side;
 use meetsync::meeting::wire::{List, Message, NewsMessage};
@@ -7,13 +7,46 @@ use meetsync_testkit::Network;
 use crate::by_hand::{Call, assert_ended_because, tell};
 
 #[test]
-fn further_names_or_an_early_request_end_the_meeting() {
+fn an_early_request_ends_the_meeting() {
     let net = Network::new();
     let (thief, victim) = (&net.teams[0][3], net.device(&net.teams[1][3], &[]));
-    let [names, want] = [NewsMessage::Names, NewsMessage::Want].map(|it| Message::News(it(List(vec![[7; 8]]))));
-    for flight in [vec![names.clone(), names], vec![want]] {
-        assert_ended_because(tell(thief, &victim, vec![flight]), "out of turn");
+    let want = Message::News(NewsMessage::Want(List(vec![[7; 8]])));
+    assert_ended_because(tell(thief, &victim, vec![vec![want]]), "out of turn");
+}
+
+#[test]
+fn further_names_are_not_looked_up_unless_facts_pay_for_them() {
+    let net = Network::new();
+    let mut call = Call::new(&net.teams[0][3], Side::Listener, &net.device(&net.teams[1][3], &[]));
+    for page in 0..50u64 {
+        let names = NewsMessage::Names((0..96).map(|name| (96 * page + name).to_be_bytes()).collect());
+        call.say([Message::News(names)]).listen();
     }
+    let wanted = |it: &Message| if let Message::News(NewsMessage::Want(it)) = it { it.0.len() } else { 0 };
+    assert_eq!(call.heard.iter().map(wanted).sum::<usize>(), 512);
+}
+
+#[test]
+fn a_peer_that_takes_only_one_page_gets_no_other_and_is_probed_for_revoked_keys() {
+    let net = Network::new();
+    let (trusted, backlog) = (&net.teams[5][3], net.filler(3000));
+    let victim = net.device(&net.teams[1][3], &backlog);
+    let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
+    let orphans = NewsMessage::Orphans(List(vec![*trusted.key().0.first_chunk().unwrap()]));
+    call.say([NewsMessage::Names(List(Vec::new())), orphans].map(Message::News)).listen();
+    let names =
+        |it: &Message| if let Message::News(NewsMessage::Names(it)) = it { Some(it.clone()) } else { None };
+    let names = call.heard.iter().find_map(names).unwrap();
+    call.say([Message::News(NewsMessage::Want(names))]).listen();
+    assert!(call.count_heard(Message::carries_facts) > 0);
+    assert_eq!(call.count_heard(|it| matches!(it, Message::News(NewsMessage::Names(_)))), 1);
+    assert_eq!(
+        call.count_heard(|it| matches!(it, Message::News(NewsMessage::Orphans(it)) if it.0.len() <= 32)),
+        1
+    );
+    // The third says that it would take more.
+    assert_eq!(call.count_heard(|it| matches!(it, Message::News(_))), 3);
+    assert_eq!(call.count_heard(|it| matches!(it, Message::Probe(keys) if keys.0.len() == 1)), 1);
 }
 
 #[test]
@@ -25,6 +58,9 @@ fn only_a_few_names_are_looked_up_and_only_what_was_named_is_sent() {
     let names = NewsMessage::Names((0..4000u64).map(u64::to_be_bytes).collect());
     let want = NewsMessage::Want(List(vec![*subkey.id().0.first_chunk().unwrap()]));
     call.say([names, want].map(Message::News)).listen();
-    assert_eq!(call.count_heard(|it| matches!(it, Message::News(NewsMessage::Want(it)) if it.0.len() == 96)), 1);
+    assert_eq!(
+        call.count_heard(|it| matches!(it, Message::News(NewsMessage::Want(it)) if it.0.len() == 96)),
+        1
+    );
     assert_eq!(call.count_heard(Message::carries_facts), 0);
 }

@@ -120,7 +120,6 @@ fn a_key_that_its_admin_has_called_revoked_gets_no_yes_while_the_link_is_silent(
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 78.
 fn no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_than_are_remembered() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -131,6 +130,47 @@ fn no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_than_are_remembere
     facts.extend(stolen.iter().map(|tablet| net.revoke(admin, tablet)));
     net.meet_at(std::time::Duration::from_micros(250), [&device(&net, admin, &facts), &gate], 3.0, || false);
     stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
+}
+
+#[test]
+fn thousands_stop_only_her_own_subtree_and_only_until_they_have_crossed() {
+    let net = Network::new();
+    let (admin, byte) = (&net.teams[0][0], std::time::Duration::from_micros(250));
+    let stolen: Vec<Member> = (0..4000).map(|_| net.enroll(admin, Role::Device)).collect();
+    let enrollments: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+    let revocations: Vec<Fact> = stolen.iter().map(|tablet| net.revoke(admin, tablet)).collect();
+    both_ways(|order| {
+        let (gate, carrier) =
+            (device(&net, &net.teams[21][4], &enrollments), device(&net, admin, &enrollments));
+        complete(&device(&net, &net.teams[22][4], &[]), &gate);
+        meetsync_testkit::network::give(&carrier, &revocations);
+        net.meet_at(byte, order([&carrier, &gate]), 3.0, || false);
+        stolen.iter().for_each(|tablet| assert_no_yes(&gate, tablet));
+        assert!(says_yes(&gate, admin) && net.teams[1..].iter().all(|team| says_yes(&gate, &team[1])));
+        net.clock.advance(std::time::Duration::from_secs(1));
+        let [dialer, listener] = order([&carrier, &gate]);
+        net.meet(dialer, listener, 60.0).assert_both(Outcome::Complete);
+        assert!(net.teams.iter().all(|team| says_yes(&gate, &team[1])));
+    });
+}
+
+#[test]
+fn a_thiefs_names_push_out_no_other_admins() {
+    let net = Network::new();
+    let [honest, thief] = [0, 3].map(|team| &net.teams[team][0]);
+    let keys = |admin, count| Vec::from_iter((0..count).map(|_| net.enroll(admin, Role::Device)));
+    let (stolen, puppets) = (keys(honest, 300), keys(thief, 700));
+    let enrollments: Vec<Fact> = stolen.iter().chain(&puppets).map(Member::enrollment).collect();
+    let gate = device(&net, &net.teams[21][4], &enrollments);
+    complete(&device(&net, &net.teams[22][4], &[]), &gate);
+    for (admin, keys) in [(honest, &stolen), (thief, &puppets)] {
+        let names = keys.iter().map(|member| *member.key().0.first_chunk().unwrap()).collect();
+        tell(admin, &gate, vec![vec![Message::News(NewsMessage::RevokedBelow(names))]]);
+    }
+    stolen.iter().chain(&puppets).for_each(|key| assert_no_yes(&gate, key));
+    assert!(
+        net.teams.iter().filter(|team| team[0].key() != thief.key()).all(|team| says_yes(&gate, &team[1]))
+    );
 }
 
 #[test]

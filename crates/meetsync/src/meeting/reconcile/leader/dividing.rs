@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::{Leader, cut_off_around};
 use crate::meeting::codec::Bound;
-use crate::meeting::limits::{MAX_AGREED_UNASKED, MAX_PARTS};
+use crate::meeting::limits::MAX_AGREED_UNASKED;
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::reconcile::task::{SpanSize, Task};
@@ -34,10 +34,10 @@ impl Leader {
         let mut task = self.asked(id)?.task.clone();
         self.open.remove(&id);
         let mut cuts: Vec<Vec<u8>> = Vec::new();
-        for bound in bounds.iter().take(2 * MAX_PARTS) {
+        for bound in bounds {
             cuts.push(bound.resolve(cuts.last().unwrap_or(&task.span.start))?);
         }
-        if theirs.len() != cuts.len() + 1 || cuts.last().is_some_and(|last| *last >= task.span.end) {
+        if cuts.last().is_some_and(|last| *last >= task.span.end) {
             return Err(Failure::Protocol("its parts do not make up the span"));
         }
         if task.level == 0 {

@@ -88,6 +88,7 @@ impl Pipeline {
 
     pub(super) fn run(&self, state: &mut MutexGuard<State>, host: &Host, job: Job, pace: Pace) {
         match job {
+            Job::CommitPushed if state.pushed.queued.is_empty() => self.unpack_and_forget(state, host, pace),
             Job::CommitPushed => self.commit_pushed(state, host),
             Job::Commit => self.commit(state, host),
             Job::Check => self.check_batch(state, host, pace),
@@ -111,10 +112,15 @@ impl Pipeline {
             if !state.has_unread() {
                 return;
             }
-            // Or the reader would hold every batch.
-            state.first_uncommitted = state.next_batch;
-            self.unpack(state, host, pace);
+            self.unpack_and_forget(state, host, pace);
         }
+    }
+
+    /// Unpacks a batch of which only the revocations will be kept.
+    fn unpack_and_forget(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {
+        // Or the reader would hold every batch, and would count them all as in flight.
+        (state.first_uncommitted, state.first_unacknowledged) = (state.next_batch, state.reader.next_group());
+        self.unpack(state, host, pace);
     }
 
     /// Does the slow part of a job, without the lock.
@@ -157,7 +163,11 @@ impl Pipeline {
                 state.unchecked.push_back((plan.number, batch));
             }
             // The reader is not given back, so nothing behind this is read. The batches before it are still committed.
-            Err(failure) => drop(state.checked.insert(plan.number, Err(failure))),
+            Err(failure) => {
+                state.has_dropped_unread |= matches!(failure, Failure::Store(StoreError::Io(_)));
+                state.unread.clear();
+                state.checked.insert(plan.number, Err(failure));
+            }
         }
     }
 

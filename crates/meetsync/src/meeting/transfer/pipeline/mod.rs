@@ -16,8 +16,9 @@ use serde_bytes::ByteBuf;
 
 use super::reader::{GroupNumber, Reader, Unpacked};
 use crate::Caps;
-use crate::fact::{Fact, Key};
+use crate::fact::{Fact, Key, file};
 use crate::ingest::{Batch, Delivery};
+use crate::meeting::message::{LastWords, Message, OrphanMessage};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Generation;
 use jobs::Pace;
@@ -54,6 +55,8 @@ struct State {
     is_committing: bool,
     is_abandoned: bool,
     has_disk_failed: bool,
+    /// A failed read has kept it from unpacking some of what has arrived.
+    has_dropped_unread: bool,
     failure: Option<Failure>,
     pushed: Pushed,
     unread: VecDeque<ByteBuf>,
@@ -153,11 +156,44 @@ impl Pipeline {
         }
     }
 
-    /// Drops all that waits, but for the revocations that were pushed or are unpacked. They may not come again.
+    /// Drops all that waits, but for its revocations, which may not come again. What is still packed is kept until
+    /// [`Job::CommitPushed`] has gone through it, a batch at a time.
     pub(crate) fn give_up_memory(&self) {
         let mut state = self.state.lock();
         state.push_uncommitted_revocations();
-        state.abandon(Failure::NO_MEMORY);
+        state.stop(Failure::NO_MEMORY);
+        self.call_worker(&state);
+    }
+
+    /// The same for the `messages` that a meeting which is cut has not handled.
+    pub(in crate::meeting) fn keep_revocations_in(&self, messages: impl IntoIterator<Item = Message>) {
+        let mut state = self.state.lock();
+        for message in messages {
+            let whole = match &message {
+                Message::Facts(packed) | Message::Latest(packed) => {
+                    state.unread.extend((!packed.is_empty()).then(|| packed.clone()));
+                    continue;
+                }
+                Message::Revocation(bytes) => vec![&bytes[..]],
+                Message::Orphans(OrphanMessage::Revocations { facts, .. })
+                | Message::LastWords(LastWords::Revocations(facts)) => {
+                    file::entries(facts).flatten().collect()
+                }
+                _ => continue,
+            };
+            let facts = whole.into_iter().flat_map(Fact::decode);
+            state.pushed.add(facts.filter(|fact| fact.as_revocation().is_some()).collect());
+        }
+    }
+
+    /// Records that facts have arrived which a failed read keeps this device from looking at.
+    pub(in crate::meeting) fn note_dropped_unread(&self) {
+        self.state.lock().has_dropped_unread = true;
+    }
+
+    /// Whether that has happened since the last call. A revocation may have been among them.
+    pub(crate) fn take_dropped_unread(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_dropped_unread)
     }
 
     /// Whether the meeting has something to take back.
@@ -194,7 +230,10 @@ impl State {
     fn can_do(&self, job: Job) -> bool {
         (!self.is_abandoned || job == Job::CommitPushed)
             && match job {
-                Job::CommitPushed => !self.pushed.is_committing && !self.pushed.queued.is_empty(),
+                Job::CommitPushed => {
+                    !self.pushed.is_committing
+                        && (!self.pushed.queued.is_empty() || (self.is_abandoned && self.has_unread()))
+                }
                 Job::Commit => {
                     !self.is_committing
                         && !self.pushed.is_busy()
