@@ -298,7 +298,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | open (wrong yes) |
+| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | limit A |
 | [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
@@ -699,7 +699,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3056](bug-3056-a-locked-key-store-costs-the-note.md) | A start with a locked key store ends an app's answers | fixed |
 | [3057](bug-3057-a-partial-provision-drops-an-orphan.md) | A partial device's `provision` drops a device's revocation | fixed |
 | [3100](bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | fixed |
-| [3101](bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | open (wrong yes) |
+| [3101](bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | fixed |
 | [3150](bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
 | [3151](bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | open (stall) |
 | [3152](bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | fixed |
@@ -799,7 +799,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [4442](bug-4442-a-backup-from-before-a-move.md) | A backup from before both folders were moved did not start | fixed |
 | [4460](bug-4460-a-lost-config-and-a-missing-card.md) | A device with a lost config began an empty second copy where its card had been | fixed |
 | [4461](bug-4461-the-log-does-not-show-who-knew.md) | A revoker who heard of a move from a snapshot was not told of the new key | fixed |
-| [4480](bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | open (wrong yes) |
+| [4480](bug-4480-a-restored-revocation-stays-behind.md) | A full subtree's revocation stays behind after a wipe or an upgrade | fixed |
 | [4481](bug-4481-provisioning-spreads-planted-revocations.md) | A provisioned device passes on what a refused thief has planted | fixed |
 | [4500](bug-4500-backup-of-half-a-store.md) | The simulator takes a backup of half a store for acknowledged | fixed |
 | [4501](bug-4501-only-the-name-of-a-notice.md) | A full disk kept only the name of a notice | fixed |
