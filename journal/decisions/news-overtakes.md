@@ -50,6 +50,19 @@ An independent check read the first rule, before anything was built.
 - That orphans could share the network's own line. A thief's 250 padded ones then took half of the link. They now take their signers' shares, and those of unknown signers an eighth.
 - That naming at a 64th of the link could go on for ever. It cost 3.5% of a long backlog, and a test's meeting of 60 s no longer finished.
 
+## Measured
+
+Real processes of a debug build, on a machine at four times its cores' load, in one run each.
+
+| | before | after |
+| --- | --- | --- |
+| `checker/dialing.py`: the slowest removal at a gate, two hops away | 43 s | 1.4 s |
+| a removal behind 200 long rosters on the standard link, as dialer and as listener | 2.6 s, 2.3 s | 0.62 s, 0.58 s |
+| the same, towards a peer of release 0.2.0 | | 0.65 s, 0.62 s |
+
+The next meeting was complete in each pairing of the two releases. The saved floods keep their limits. Honest facts take 1.0 s in `six-thieves-both-ways` and `huge-facts`, where they took 0.85 and 0.88 s. `huge-facts` no longer costs a refusal.
+Stores of 3 million facts were not tried, and neither was the cost of the lookups in a commit.
+
 ## What it does not do
 
 - A share is a share. 800 revocations by one tablet took over 3 s beside history from all 24 teams.

@@ -72,6 +72,14 @@ impl Link {
             node.observer.offered_to_faulty_disk_at = Some(self.env.time.now());
         }
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
+        // It cannot tell whether a revocation was among the facts that it could not unpack.
+        let has_failed_to_read = node.disk.failed_reads() > failed_reads
+            || (node.disk.failed_reads() > 0
+                && before.fault.is_none()
+                && end.report.fault == Some(meetsync::Fault::Disk));
+        if has_failed_to_read && !end.traffic.offered.is_empty() {
+            node.observer.allow_lapse();
+        }
         end.was_short_of_room |= node.disk.fault_count().is_none();
         if end.report.fault == Some(meetsync::Fault::Disk) && before.fault.is_none() {
             node.may_keep_revocations(&end.traffic.announced);
