@@ -60,7 +60,7 @@ Real processes of a debug build, on a machine at four times its cores' load, in 
 | a removal behind 200 long rosters on the standard link, as dialer and as listener | 2.6 s, 2.3 s | 0.62 s, 0.58 s |
 | the same, towards a peer of release 0.2.0 | | 0.65 s, 0.62 s |
 
-The next meeting was complete in each pairing of the two releases. The saved floods keep their limits. Honest facts take 1.0 s in `six-thieves-both-ways` and `huge-facts`, where they took 0.85 and 0.88 s. `huge-facts` no longer costs a refusal.
+The next meeting was complete in each pairing of the two releases. The saved floods keep their limits. Honest facts take 1.05 s in `six-thieves-both-ways` and 1.76 s in `revocation-behind-a-slice`, where they took 0.85 and 1.6 s. The two known misses stay: 5 refusals, and 16 where there were 11. The first vanished in some builds, and was wrongly taken off the list for a while.
 Stores of 3 million facts were not tried, and neither was the cost of the lookups in a commit.
 
 ## What it does not do

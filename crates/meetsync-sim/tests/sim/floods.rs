@@ -123,7 +123,8 @@ fn a_revocation_below_thieves_crosses_although_their_junk_is_spread_thin() {
 
 /// The targets of speed that a saved case misses today, and by how much. `meetsync-sim floods --replay` reports
 /// them as broken, and so do the documents.
-const KNOWN_MISSES: &[(&str, Objective, f64)] = &[("huge-facts-overdue", Objective::Unanswered, 22.0)];
+const KNOWN_MISSES: &[(&str, Objective, f64)] =
+    &[("huge-facts", Objective::Unanswered, 5.0), ("huge-facts-overdue", Objective::Unanswered, 22.0)];
 
 /// The worst case that the last long search found for one objective, as it is kept in `worst-floods`.
 fn replay_worst(name: &str, objective: Objective) -> Finding {

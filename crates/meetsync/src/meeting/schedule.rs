@@ -593,7 +593,9 @@ mod tests {
             queue.push(Step::Rest, &[key(0), key(10 + number % 7)], (rank, 't', number));
             served += &serve_ranked(&mut queue, 1, 1000);
         }
-        assert!(served.matches('o').count() >= 495, "{served}");
+        // It is ahead by at most its head start, and one fact for each rank.
+        let ahead = HEAD_START_BYTES[0].div_ceil(1000) as usize + RANKS;
+        assert!(served.matches('o').count() >= (1000 - ahead) / 2, "{served}");
     }
 
     #[test]
