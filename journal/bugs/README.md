@@ -390,7 +390,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [718](bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | fixed |
 | [719](bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | fixed, but for removals by 0.1.0 |
 | [720](bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed |
-| [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | open (cost) |
+| [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed |
 | [722](bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
 | [723](bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
 | [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |

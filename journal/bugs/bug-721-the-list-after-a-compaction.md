@@ -1,6 +1,6 @@
 # Bug 721: after `compact`, `list revocations` leaves out stolen devices
 
-Status: open (cost). After a wipe, `list revocations` lists subkeys too.
+Status: fixed
 
 **Found by:** a tester of the operator's tools.
 
@@ -41,3 +41,7 @@ After a provision and one meeting it had none again. So the list is useless unti
 After a wipe and a complete meeting, a device holds a key's revocation by its sponsor, and no enrollment of either, since both are cut off. In one history the sponsor was a tablet and the key its subkey. In the other they were an admin and her stolen tablet. The consents in a revocation name no role, so the bytes are the same.
 
 Only a second copy that records the role would tell them apart, which is a new format. It was not built. Such a device's list now has [the gap `cut_off`](bug-3383-a-wiped-device-calls-its-lists-complete.md).
+
+## The rest
+
+[Format 16](../decisions/format-16.md) keeps in the second copy whether a revoked key was an admin or a device. So a wipe no longer makes the list show subkeys, and `test_a_subkey_after_a_wipe` has lost its mark.

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 from test_handover_limits import TEAM, meet_all, running
 
@@ -32,7 +31,6 @@ class ListedRevocations(ProcessTest):
         meet_all(self.root, self.peer.serve())
         self.assertNotIn(self.subkey.key, self.listed(self.peer), "a subkey is listed")
 
-    @known_issue(721, "a subkey is listed")
     def test_a_subkey_after_a_wipe(self):
         self.assert_no_subkey_is_listed(wipes=True)
 
