@@ -875,5 +875,8 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6606](bug-6606-the-console-misnames-what-happened.md) | The console misnames what has happened | fixed |
 | [6607](bug-6607-a-photographed-console-code.md) | A photograph of the console's code gives an admin's powers | fixed |
 | [6700](bug-6700-open-connections-outlive-a-revocation.md) | Open TLS and SSH connections outlived a revocation | fixed |
+| [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
+| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
+| [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | open (stall) |
 
 <!-- to here -->

@@ -1,10 +1,10 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
-Status: limit A. A meeting with a carrier is cut before a revocation has crossed, and the key is not below the carrier, or the cut comes before the carrier has named it. An earlier agreement then still gives a yes. A thief can send the same unsigned count, sketch and names without any revocation, so a refusal would let it stop answers anywhere.
+Status: limit A. A meeting with a carrier is cut before a revocation has crossed, and the key is not below the carrier, or the cut comes before the carrier has proved its own key. An earlier agreement then still gives a yes. A thief can send the same unsigned count, sketch and names without any revocation, so a refusal would let it stop answers anywhere.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
-**Partly fixed,** for [keys below the carrier](#keys-below-the-carrier). The rest is forced.
+**Partly fixed,** for [keys below the carrier](#keys-below-the-carrier). What is left of those is [bug 7201](bug-7201-keys-below-a-carrier-that-are-not-named.md), and the rest is forced.
 
 ## How it showed
 
@@ -74,3 +74,5 @@ A carrier now names the admins and devices below its own key ahead of ten or mor
 The test with 800 has lost its mark. `thousands_stop_only_her_own_subtree_…` has 4,000, and `a_thiefs_names_push_out_no_other_admins` the cap.
 
 **Left.** A carrier does not always name a key as early as it could. A peer with as many revocations of its own hides the surplus, and then hears the names only slice by slice. Subkeys and fewer than ten keys are not named.
+
+That is not forced, and is now [bug 7201](bug-7201-keys-below-a-carrier-that-are-not-named.md). The widening also bred [bug 7200](bug-7200-a-thiefs-flood-under-a-root.md), whose fix narrows the second and third points above.

@@ -17,18 +17,18 @@ pub(crate) enum CalledRevoked {
     Unread { peer: Subtree, name: [u8; 8] },
     /// All the admins and devices below this key, in place of too many.
     Below(Subtree),
-    /// The same below the peer of a running meeting. When that ends, it gives way to the keys that are still trusted.
-    WhileMeeting { peer: Subtree, meeting: u64 },
+    /// The same at or below the peer of a running meeting. When that ends, it gives way to the keys that are still trusted.
+    WhileMeeting { above: Subtree, meeting: u64 },
 }
 
 impl CalledRevoked {
     /// So many are remembered.
     pub const MOST: usize = 512;
 
-    /// Of too many, those in the busiest subtree are replaced by that subtree, with the latest of their times. None is dropped.
-    pub fn within_cap(all: impl Iterator<Item = (Self, Duration)>) -> Vec<(Self, Duration)> {
+    /// Of more than `most`, those in the busiest subtree are replaced by that subtree, with the latest of their times. None is dropped.
+    pub fn within(most: usize, all: impl Iterator<Item = (Self, Duration)>) -> Vec<(Self, Duration)> {
         let mut all = all.unique_by(|(it, _)| it.clone()).collect_vec();
-        while all.len() > Self::MOST {
+        while all.len() > most {
             let wider = busiest_subtree(all.iter().map(|(it, _)| it.subtree()));
             let (inside, times): (Vec<_>, Vec<_>) =
                 all.extract_if(.., |(it, _)| wider.holds(it.subtree())).unzip();
@@ -37,6 +37,17 @@ impl CalledRevoked {
             all.extend(times.into_iter().max().map(|latest| (widened, latest)));
         }
         all
+    }
+
+    /// What has been widened among the names of `peer` lasts only for this meeting, and reaches no higher than that peer.
+    pub fn only_during(self, peer: &Subtree, meeting: u64) -> Self {
+        let Self::Below(above) = self else { return self };
+        Self::WhileMeeting { above: if peer.holds(&above) { above } else { peer.clone() }, meeting }
+    }
+
+    /// Whether it ends with this meeting.
+    pub fn lasts_for(&self, peer: &Subtree, this: u64) -> bool {
+        matches!(self, Self::WhileMeeting { above, meeting } if *meeting == this && peer.holds(above))
     }
 
     /// A peer's own key stands for all below it.
@@ -57,7 +68,7 @@ impl CalledRevoked {
         let (Self::Known(subtree)
         | Self::Below(subtree)
         | Self::Unread { peer: subtree, .. }
-        | Self::WhileMeeting { peer: subtree, .. }) = self;
+        | Self::WhileMeeting { above: subtree, .. }) = self;
         subtree
     }
 
@@ -66,14 +77,14 @@ impl CalledRevoked {
         match self {
             Self::Known(subtree) => subtree.last().copied().filter(|_| subtree.holds(&grant.subtree())),
             Self::Unread { peer, name } => members_below(peer, grant).find(|key| key.0.starts_with(name)),
-            Self::Below(above) | Self::WhileMeeting { peer: above, .. } => members_below(above, grant).next(),
+            Self::Below(above) | Self::WhileMeeting { above, .. } => members_below(above, grant).next(),
         }
     }
 
     /// The key, while it is still trusted there.
     pub fn live_key(&self, trust: &Trust) -> Result<Option<Key>> {
         match self {
-            Self::Known(subtree) | Self::Below(subtree) | Self::WhileMeeting { peer: subtree, .. } => {
+            Self::Known(subtree) | Self::Below(subtree) | Self::WhileMeeting { above: subtree, .. } => {
                 let key = subtree.last().or(trust.view().roots().first()).copied();
                 Ok(trust.is_live(subtree)?.then_some(key).flatten())
             }

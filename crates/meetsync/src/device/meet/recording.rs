@@ -52,7 +52,7 @@ impl Device {
             let known = self.trust().ok().and_then(|trust| CalledRevoked::look_up(&trust, peer, name).ok());
             known.unwrap_or_else(|| vec![CalledRevoked::Unread { peer: peer.clone(), name: *name }])
         };
-        let mut new = Vec::from_iter(names.iter().flat_map(look_up).unique());
+        let new = Vec::from_iter(names.iter().flat_map(look_up).unique());
         let (mut settled, before) = (HashSet::new(), self.0.agreements.lock().called_revoked.clone());
         if before.len() + new.len() > CalledRevoked::MOST
             && let Ok(trust) = self.trust()
@@ -60,18 +60,21 @@ impl Device {
             let is_settled = |it: &&CalledRevoked| matches!(it.live_key(&trust), Ok(None));
             settled.extend(before.iter().map(|(it, _)| it).filter(is_settled));
         }
-        // Most of them will have been revoked by its end, and what is widened for good could not be narrowed again.
-        let meanwhile = CalledRevoked::WhileMeeting { peer: peer.clone(), meeting };
-        let is_wide = before.len() - settled.len() + new.len() > CalledRevoked::MOST
-            || new.iter().any(|it| matches!(it, CalledRevoked::Below(_)));
+        let now = self.clock().uptime();
+        let mut new = Vec::from_iter(new.into_iter().map(|it| (it, now)));
         if is_over {
-            settled.insert(&meanwhile);
-        } else if is_wide && !new.is_empty() {
-            new = vec![meanwhile.clone()];
+            settled.extend(before.iter().map(|(it, _)| it).filter(|it| it.lasts_for(peer, meeting)));
+        } else {
+            // Most of them will have been revoked by its end, and what is widened for good could not be narrowed again.
+            // The names that are still to come need places too.
+            let room = CalledRevoked::MOST.saturating_sub(before.len() - settled.len());
+            let most = if new.len() > room { (room / 4).max(1) } else { room };
+            let widened = CalledRevoked::within(most, new.into_iter()).into_iter();
+            new = widened.map(|(it, at)| (it.only_during(peer, meeting), at)).collect();
         }
-        let (now, mut agreements) = (self.clock().uptime(), self.0.agreements.lock());
+        let mut agreements = self.0.agreements.lock();
         let earlier = agreements.called_revoked.iter().filter(|(it, _)| !settled.contains(it)).cloned();
-        let all = CalledRevoked::within_cap(new.into_iter().map(|it| (it, now)).chain(earlier));
+        let all = CalledRevoked::within(CalledRevoked::MOST, new.into_iter().chain(earlier));
         agreements.called_revoked = all.into();
     }
 

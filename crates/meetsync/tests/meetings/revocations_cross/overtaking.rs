@@ -185,3 +185,23 @@ fn a_thiefs_long_removals_leave_honest_history_its_share() {
         assert_eq!(count_held(&gate, &honest), honest.len());
     });
 }
+
+fn assert_it_overtakes_long_removals_by(thiefs_team: usize) {
+    let net = Network::new();
+    let (before, removal) = removal(&net.teams[7][0], FRIDAY);
+    let junk =
+        (0..30).map(|team| roster(&net.teams[thiefs_team][0], team, Date::MAX, 2, 0..1024)).collect_vec();
+    let backlog = for_all(&net, 2500, MONDAY, 2, 1..6);
+    assert_crosses_in_a_second(&net, &before, &[&backlog, &removal, &junk], &removal);
+}
+
+#[test]
+fn it_overtakes_a_thiefs_long_removals_in_another_region() {
+    assert_it_overtakes_long_removals_by(11);
+}
+
+#[test]
+#[should_panic(expected = "it waits behind the backlog")] // Known issue: bug 7202.
+fn it_overtakes_a_thiefs_long_removals_in_its_own_region() {
+    assert_it_overtakes_long_removals_by(10);
+}

@@ -2,6 +2,7 @@
 
 pub mod accomplices;
 pub mod admission;
+pub mod called_revoked;
 pub mod claims;
 pub mod liars;
 pub mod outsiders;

@@ -212,3 +212,37 @@ fn but_that_key_gets_none() {
     let why = meetsync::Staleness::NotAgreed { subtree: Some(own[1].key()) };
     assert_eq!(gate.status().unwrap().partly_stale, Some(why));
 }
+
+/// The carrier could have revoked each of the `stolen` keys itself, and the gate has heard it prove its key.
+fn assert_no_yes_below_the_carrier(net: &Network, carrier: &Member, stolen: &[Member], gates_news: &[Fact]) {
+    let enrollments: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+    let revocations: Vec<Fact> = stolen.iter().map(|key| net.revoke(carrier, key)).collect();
+    both_ways(|order| {
+        let carrier = device(net, carrier, &[&enrollments[..], &revocations].concat());
+        let gate = device(net, &net.teams[21][4], &[&enrollments[..], gates_news].concat());
+        complete(&device(net, &net.teams[22][4], &[]), &gate);
+        net.meet_at(std::time::Duration::from_micros(250), order([&carrier, &gate]), 10.0, || false);
+        assert!(stolen.iter().any(|key| is_revoked(&gate, key)), "none has crossed");
+        stolen.iter().for_each(|key| assert_no_yes(&gate, key));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7201.
+fn no_yes_follows_a_cut_meeting_with_a_tablet_that_brings_its_subkeys_revocations() {
+    let net = Network::new();
+    let tablet = &net.teams[0][3];
+    let stolen: Vec<Member> = (0..800).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+    assert_no_yes_below_the_carrier(&net, tablet, &stolen, &[]);
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7201.
+fn no_yes_follows_a_cut_meeting_with_an_admin_whose_surplus_the_gates_own_news_hides() {
+    let net = Network::new();
+    let [admin, other] = [0, 4].map(|team| &net.teams[team][0]);
+    let tablets = |admin| Vec::from_iter((0..3000).map(|_| net.enroll(admin, Role::Device)));
+    let news =
+        tablets(other).into_iter().flat_map(|tablet| [tablet.enrollment(), net.revoke(other, &tablet)]);
+    assert_no_yes_below_the_carrier(&net, admin, &tablets(admin), &Vec::from_iter(news));
+}
