@@ -18,7 +18,10 @@ const UNNUMBERED: [u8; 2] = [0x03, 0xf0];
 const MAX_FRAME_BYTES: usize = 2048;
 
 /// The longest datagram whose AX.25 frame has at most `max_frame_bytes`. KISS's own bytes never go on the air.
+///
+/// A limit of 256 counts as 255, which is all that a LoRa modem sends. Earlier releases wrote 256 into every `config.toml`.
 pub fn room_in(max_frame_bytes: usize) -> usize {
+    let max_frame_bytes = if max_frame_bytes == 256 { 255 } else { max_frame_bytes };
     max_frame_bytes.saturating_sub(2 * ADDRESS_BYTES + UNNUMBERED.len())
 }
 
@@ -76,6 +79,11 @@ mod tests {
         let datagrams = bytes.iter().filter_map(|byte| decoder.push(*byte)).collect();
         assert!(decoder.frame.len() <= MAX_FRAME_BYTES);
         datagrams
+    }
+
+    #[test]
+    fn the_default_of_earlier_releases_fits_a_lora_modem() {
+        assert_eq!([255, 256, 257].map(room_in), [239, 239, 241]);
     }
 
     #[test]

@@ -270,7 +270,7 @@ impl Schedule {
         self.hurry_if_woken(now);
         let next = self.task_at(now);
         match &mut self.sleep_watch {
-            Some(watch) => watch.shorten(next, now),
+            Some(watch) => watch.shorten(next, now, !self.dialing.is_empty()),
             None => next,
         }
     }

@@ -44,11 +44,15 @@ impl Schedule {
 }
 
 impl SleepWatch {
-    pub fn shorten(&mut self, next: Next, now: Duration) -> Next {
-        self.last_task_at = (next != Next::Wait { time: None }).then_some(now);
-        match next {
-            Next::Wait { time } => Next::Wait { time: time.map(|time| time.min(LONGEST_WAIT)) },
+    /// While a try is under way nothing may be due, but a sleep must still shorten the pause after it.
+    pub fn shorten(&mut self, next: Next, now: Duration, is_dialing: bool) -> Next {
+        let next = match next {
+            Next::Wait { time } if time.is_some() || is_dialing => {
+                Next::Wait { time: Some(time.map_or(LONGEST_WAIT, |time| time.min(LONGEST_WAIT))) }
+            }
             task => task,
-        }
+        };
+        self.last_task_at = (next != Next::Wait { time: None }).then_some(now);
+        next
     }
 }

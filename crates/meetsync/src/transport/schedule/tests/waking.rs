@@ -29,6 +29,17 @@ fn a_sleep_ends_the_pause_and_a_failed_try_is_soon_repeated() {
 }
 
 #[test]
+fn a_try_that_a_sleep_has_broken_is_repeated_at_once() {
+    let (mut schedule, clock) = at_rest();
+    while start_all(&mut schedule).is_empty() {
+        clock.pass(3 * SECOND);
+    }
+    clock.pass(DAY);
+    end(&mut schedule, "peer", Attempt::Unreachable, KEY);
+    assert_eq!(start_all(&mut schedule), ["peer"]);
+}
+
+#[test]
 fn a_device_that_wakes_all_the_time_keeps_to_its_budget() {
     let (mut schedule, clock) = at_rest();
     let mut tries = 0;
