@@ -1,6 +1,6 @@
 # Bug 4256: a hearer dropped the revocation of a cut-off key, and later trusted that key
 
-Status: limit A. A single datagram is too small for the whole revocation, or its sender knows only one enrollment of the key, and the hearer knows the key only by another. The hearer says `unknown_key`, and needs a broadcast's later repeat or a meeting. The short form leaves out what the named enrollment holds, so without that no device can tell it from a forgery.
+Status: limit A. A single datagram is too small for the whole revocation, and the hearer knows the key only by another enrollment than the one that it names. The hearer says `unknown_key`, and needs a broadcast's later repeat or a meeting. The short form leaves out what the named enrollment holds, so without that no device can tell it from a forgery.
 
 **Found by** an independent check of the clients.
 
@@ -27,3 +27,5 @@ The objection above does not hold: a revoked thief can write the same revocation
 ## What is forced
 
 In one history a short datagram names a successor's enrollment, which the hearer lacks, and is genuine. In another a thief has sent random bytes of that form. The signature covers the consent in that enrollment, and the datagram does not even name the key. So the hearer cannot tell them apart. The marked test is `also_if_that_datagram_has_room_only_for_the_short_form`.
+
+An independent check found that this holds for the hearer. But the limit also covered a sender that had room for the whole revocation, which is now fixed as [bug 7103](bug-7103-a-single-datagram-needlessly-short.md).

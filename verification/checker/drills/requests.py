@@ -108,7 +108,7 @@ class Requests:
         if len(self.datagrams) < PHONES:
             key = self.phones[len(self.datagrams)]
             self.admin.post("revocations", key=key)
-            self.keep("datagrams", self.admin.get("datagram", key=key, max_bytes=255)["datagram"])
+            self.keep("datagrams", self.admin.get("datagram", key=key, max_bytes=231)["datagram"])
             self.verifier.post("datagram", datagram=self.datagrams[-1])
         self.verifier.post("datagram", datagram=random.choice(self.datagrams))
 

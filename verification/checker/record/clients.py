@@ -166,7 +166,12 @@ class Clients:
             self.send_datagram(key, author.api(), random.choice(self.machine.devices).api())
 
     def send_datagram(self, key, sender, hearer):
-        body = json.dumps({"datagram": sender.get("datagram", key=key, max_bytes=2000)["datagram"]}).encode()
+        def make():
+            """A roomy radio always gets the whole revocation, so the short form is asked for first."""
+            short = sender.exchange("GET", f"datagram?key={key}&max_bytes=231")
+            return short if "datagram" in short else sender.exchange("GET", f"datagram?key={key}&max_bytes=2000")
+
+        body = json.dumps({"datagram": sender.call("datagram", {"key": key}, make)["datagram"]}).encode()
         hearer.call("hears", {"key": key}, lambda: hearer.exchange("POST", "datagram", body))
         hearer.follow()
 

@@ -124,6 +124,6 @@ def test_a_device_hears_each_datagram_and_passes_on_the_same(device, case):
     heard = device.post("datagram", datagram=case["datagram"])
     assert heard["result"] == "revoked"
     assert device.get(f"facts/{case['id']}")["body"]["key"] == heard["key"]
-    sent = bytes.fromhex(device.get("datagram", key=heard["key"], max_bytes=1300)["datagram"])
+    sent = bytes.fromhex(device.get("datagram", key=heard["key"], max_bytes=len(case["datagram"]) // 2)["datagram"])
     key = bytes.fromhex(VECTORS["datagrams"]["key"])
     assert sodium.crypto_aead_chacha20poly1305_ietf_decrypt(sent[12:], b"", sent[:12], key).hex() == case["packed"]

@@ -27,8 +27,8 @@ enum Heard {
 
 #[uniffi::export]
 impl Device {
-    /// The revocation of `key` as a datagram: 106 bytes, or 171 with a cosigner. There is none if that needs more
-    /// than `max_bytes`, or if the device lacks the members' secret.
+    /// The revocation of `key` as a datagram: whole if that fits, or else in 106 bytes, or 171 with a cosigner. There is
+    /// none if that needs more than `max_bytes`, or if the device lacks the members' secret.
     pub fn datagram(&self, key: Key, max_bytes: u32) -> Result<Option<Vec<u8>>> {
         Ok(self.inner()?.datagram(&key, max_bytes as usize)?)
     }

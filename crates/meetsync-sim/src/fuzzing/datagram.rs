@@ -81,7 +81,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for revocation in REVOCATIONS.iter() {
         let (device, whole) = (owner(), [&[0], revocation.bytes()].concat());
         if let Ok(Heard::Revoked { key }) = device.hear_datagram(&seal(&whole))
-            && let Ok(Some(datagram)) = device.datagram(&key, usize::MAX)
+            && let Ok(Some(longest)) = device.datagram(&key, usize::MAX)
+            && let Ok(short) = device.datagram(&key, longest.len() - 1)
+            && let datagram = short.unwrap_or(longest)
             && let Some((nonce, sealed)) = datagram.split_first_chunk::<12>()
         {
             seeds.extend([cipher().decrypt(nonce.into(), sealed).expect("it has the secret"), whole]);

@@ -628,6 +628,16 @@ fn also_from_a_single_datagram_whose_sender_knows_of_the_handover() {
     assert_eq!(heard, Heard::Revoked { key: tablet.key() }, "it is dropped");
 }
 
+#[test]
+fn also_from_a_single_datagram_whose_sender_has_not_heard_of_the_handover() {
+    let net = Network::new();
+    let copy = net.enroll_again(&net.teams[1][0], &net.teams[0][4], Role::Device);
+    let sender = net.device(&net.root, &[net.revoke(&net.root, &net.teams[0][4])]);
+    let hearer = holding(&net.teams[2][3], &copy.chain);
+    let heard = hearer.hear_datagram(&sender.datagram(&copy.key(), 1300).unwrap().unwrap()).unwrap();
+    assert_eq!(heard, Heard::Revoked { key: copy.key() });
+}
+
 /// The short form leaves out the consent that its enrollment has, so without that the hearer cannot tell it from a forgery.
 #[test]
 #[should_panic(expected = "it cannot be verified")] // Known issue: bug 4256.

@@ -23,7 +23,7 @@ pub async fn make(
         Err(match node.device.datagram(&key, usize::MAX)? {
             Some(whole) => ErrorCode::TooLarge.because(format!(
                 "that revocation needs {} bytes; allow that many, or carry it by `meetsync export`",
-                whole.len()
+                node.device.datagram(&key, whole.len() - 1)?.map_or(whole.len(), |short| short.len())
             )),
             None => ErrorCode::NotEntitled
                 .because("this device lacks the members' secret; meet a member, or accept a welcome"),

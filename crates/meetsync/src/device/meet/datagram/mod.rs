@@ -76,14 +76,15 @@ pub(in crate::device) fn unpack_kept(view: &View, bytes: &[u8]) -> store::Result
 }
 
 impl Device {
-    /// The revocation of `key` as a datagram: 106 bytes, or 171 with a cosigner. Every call gives other bytes.
-    /// It is `None` if that needs more than `max_bytes`, or if the device lacks the members' secret.
-    /// If the key has several enrollments, it is the whole revocation wherever that fits, since a hearer may know only one.
+    /// The revocation of `key` as a datagram. Every call gives other bytes.
+    ///
+    /// It is the whole revocation wherever that fits, which usually takes 235 bytes, since a hearer may know the key by another
+    /// enrollment than this device does. Otherwise it is a short form of 106 bytes, or 171 with a cosigner. It is `None` if
+    /// that needs more than `max_bytes` too, or if the device lacks the members' secret.
     ///
     /// To let the library choose what to send and when, use [`Device::broadcast`].
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
-        let view = self.trust()?.view().clone();
-        let forms = self.forms_to_repeat(&view, key, view.has_more_enrollments_than(key, 1)?, max_bytes)?;
+        let forms = self.forms_to_repeat(self.trust()?.view(), key, true, max_bytes)?;
         let single = forms.into_iter().find_map(|pieces| pieces.into_iter().exactly_one().ok());
         single.map_or(Ok(None), |bytes| self.seal_datagram(&bytes))
     }
