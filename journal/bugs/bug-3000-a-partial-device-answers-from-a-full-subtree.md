@@ -41,3 +41,5 @@ So a witness that calls its own subtree full, or one below it, overrules every o
 A second opinion asked that a tablet which calls its own subtree full stop no team. It does not, since the subtree must hold an admin of the team.
 
 It costs refusals for up to one period after a raise, on a phone that heard that key and does not meet it again. The tests are `so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full` and `no_room/called_full.rs`.
+
+An independent check found two ways to lose that word early: [later witnesses](bug-7104-later-witnesses-push-out-a-roots-word.md), which is fixed, and [a restart](bug-7105-a-restart-forgets-that-a-region-is-full.md).

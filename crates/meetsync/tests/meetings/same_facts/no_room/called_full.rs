@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, Role};
 use meetsync::platform::Clock;
 use meetsync::{Caps, Device, Error, Platform, Settings, Staleness};
 use meetsync_testkit::link::meet;
@@ -103,4 +103,36 @@ fn it_outlasts_a_kill_although_the_note_at_rest_has_room_for_only_one_agreement(
     drop(phone);
     let phone = Device::open(platform, identity, small).unwrap();
     assert!(phone.is_trusted(&net.teams[0][1].key()).unwrap() && !answers(&net, &phone));
+}
+
+#[test]
+fn it_outlasts_more_witnesses_than_a_device_remembers() {
+    let net = Network::new();
+    let others = Vec::from_iter((0..settings().caps.agreements).map(|_| net.enroll(&net.root, Role::Device)));
+    let (phone, _, teammate) = told_by(&net, &net.root);
+    for other in &others {
+        net.clock.advance(Duration::from_millis(1));
+        meet(&phone, &Node::of(&net, other, &other.chain));
+    }
+    net.clock.advance(Duration::from_millis(1));
+    meet(&teammate, &phone);
+    assert!(!answers(&net, &phone));
+}
+
+#[test]
+#[should_panic(expected = "it has forgotten")] // Known issue: bug 7105.
+fn it_outlasts_a_restart_with_no_note_at_rest() {
+    let net = Network::new();
+    let (identity, depot) = (net.teams[0][3].identity(), Node::of(&net, &net.root, &[]));
+    let [disk, second] = [(); 2].map(|()| Arc::new(FaultyDisk::default()));
+    let platform = Platform { disk, second_disk: Some(second), ..net.platform() };
+    let phone = Device::join(platform.clone(), identity.clone(), keeping(&["r0/t0"])).unwrap();
+    let teammate = gate(&net, &net.teams[0][4], "r0/t0", &depot);
+    give(&depot, &full_region(&net));
+    meet(&phone, &depot);
+    maintain(&phone);
+    drop(phone);
+    let phone = Device::open(platform, identity, keeping(&["r0/t0"])).unwrap();
+    meet(&phone, &teammate);
+    assert!(!answers(&net, &phone), "it has forgotten");
 }
