@@ -14,7 +14,7 @@ Status: fixed
 | keep only the first so many | A further key would then push out another, and strand what that has signed |
 | join neighbouring spans | For 1,600 keys in 500 spans, that takes about a third of the network (reckoned) |
 
-**Earlier peers.** Both sides must work out the same spans, so a partial device offers feature bit 11, and a peer without it is served by the earlier rule. On real daemons, with 30 devices in the team: a phone of 077a285c gets full meetings from a new root. A new phone keeps only its team beside a root of 077a285c, and answers. But that root sends it the rest of the network in each meeting that the phone dials, and calls one that it dials itself cut.
+**Earlier peers.** Both sides must work out the same spans, so a partial device offers feature bit 11, and a peer without it is served by the earlier rule. On real daemons, with 30 devices in the team: a phone of 077a285c gets full meetings from a new root. A new phone keeps only its team beside a root of 077a285c, and answers. But that root sends it the rest of the network in each meeting that the phone dials, and calls one that it dials itself cut ([bug 7102](bug-7102-an-earlier-depot-resends-the-network.md)).
 
 A second opinion asked about teams of 300, chains of admins of the whole network, and phones that know different members. `meetings/same_facts/large_teams.rs` has each.
 

@@ -1,0 +1,96 @@
+"""A phone keeps a team of which a root has enrolled over 24 devices, and dials a depot of the previous release."""
+
+import contextlib
+import socket
+import threading
+import time
+import unittest
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from known_issues import known_issue
+from support import NO, YES, Device, ProcessTest
+from test_previous_release import PREVIOUS, TEAM, Previous
+
+
+def carry(source, sink, most_bytes):
+    with contextlib.suppress(OSError):
+        while most_bytes > 0 and (data := source.recv(min(most_bytes, 8192))):
+            sink.sendall(data)
+            most_bytes -= len(data)
+        sink.shutdown(socket.SHUT_RDWR)
+
+
+@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
+class LargeTeam(ProcessTest):
+    def begin(self, root):
+        root.ok("found")
+        self.root, self.network = root.serve(), bytes.fromhex(root.ok("status")["network"])
+        self.unlisted = [self.enroll("device", TEAM)[1] for _ in range(30)][0]["body"]["key"]
+        self.phone, request = root.request("phone", "--keep", TEAM)
+        self.phone.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM)["welcome"])
+        for region in range(20):
+            self.add_subkeys(*self.enroll("admin", f"south{region}"), 1000)
+        self.sign_roster(1)
+        self.phone.serve().ok("meet", root.address)
+
+    def consent(self, sponsor):
+        secret = Ed25519PrivateKey.generate()
+        key = secret.public_key().public_bytes_raw()
+        return secret, key, secret.sign(b"meetsync\x02" + self.network + b"\x01" + key + sponsor + b"\x00")
+
+    def enroll(self, role, scope):
+        secret, key, signature = self.consent(bytes.fromhex(self.root.key))
+        consent = {"key": key.hex(), "guardians": {"keys": [], "quorum": 0}, "signature": signature.hex()}
+        terms = {"consent": consent, "role": role, "scope": scope, "even_if_stale": True}
+        return secret, self.root.api("POST", "/v1/enrollments", terms)[1]
+
+    def add_subkeys(self, secret, enrollment, count):
+        sponsor, scope, facts = secret.public_key().public_bytes_raw(), enrollment["body"]["scope"].encode(), []
+        head = b"\x03\x01" + self.network[:4] + b"\x01" + sponsor + bytes.fromhex(enrollment["id"]) + int(time.time()).to_bytes(4, "big")
+        for _, key, consent in (self.consent(sponsor) for _ in range(count)):
+            unsigned = head + b"\x01" + key + bytes([2, len(scope)]) + scope + bytes(7) + consent
+            facts.append((unsigned + secret.sign(b"meetsync\x01" + self.network + unsigned)).hex())
+        self.assertEqual(self.root.api("POST", "/v1/facts", {"facts": facts})[0], 200)
+
+    def sign_roster(self, version):
+        roster = {"team": TEAM, "version": version, "members": [self.phone.key], "even_if_stale": True}
+        self.assertEqual(self.root.api("POST", "/v1/rosters", roster)[0], 200)
+
+    def link_that_breaks_after(self, most_bytes):
+        door = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def relay():
+            with door.accept()[0] as caller, socket.create_connection(self.root.address.split(":")) as called:
+                threading.Thread(target=carry, args=(caller, called, most_bytes), daemon=True).start()
+                carry(called, caller, most_bytes)
+
+        threading.Thread(target=relay, daemon=True).start()
+        return f"127.0.0.1:{door.getsockname()[1]}"
+
+    def answers(self):
+        return [self.phone.run("check", key, "--team", TEAM).returncode for key in (self.phone.key, self.unlisted)]
+
+    def test_a_short_meeting_settles_the_team(self):
+        self.begin(Previous(self, "root"))
+        self.phone.stop()
+        self.sign_roster(2)
+        self.phone.serve().run("meet", self.link_that_breaks_after(150_000))
+        self.assertEqual(self.answers(), [YES, NO])
+
+    def assert_an_idle_meeting_is_short(self, root):
+        self.begin(root)
+        idle = self.phone.ok("meet", root.address)
+        self.assertEqual(self.answers(), [YES, NO])
+        self.assertLess(idle["bytes_received"], 10_000, "it is sent the other regions again")
+
+    def test_control_a_depot_of_this_release_sends_nothing_twice(self):
+        self.assert_an_idle_meeting_is_short(Device(self, "root"))
+
+    @known_issue(7102, "it is sent the other regions again")
+    def test_nor_does_one_of_the_previous_release(self):
+        self.assert_an_idle_meeting_is_short(Previous(self, "root"))
+
+
+if __name__ == "__main__":
+    unittest.main()
