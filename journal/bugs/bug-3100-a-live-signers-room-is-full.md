@@ -18,6 +18,6 @@ On a partial device, a root or a coordinator may now sign half of her subtree's 
 
 This moves the bound out of plain use. Beyond it, the case is [bug 13](bug-13-revocations-left-behind.md).
 
-The test has lost its mark, and `a_stolen_coordinator_fills_only_half_of_her_regions_room` is new. The history checker's bound for those two kinds of signer was raised to match.
+The test has lost its mark, and `a_stolen_coordinator_fills_only_half_of_her_regions_room` is new. The history checker judges this room only on whole devices, so its bound is unchanged.
 
 **A first version** gave that room on whole devices too. Two saved floods of stolen coordinators then passed their limit of 256, by 474 and 113. A whole device holds the subkeys' enrollments and needs no more room, so it keeps the old bound.

@@ -1,6 +1,6 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
-Status: limit D. Over 256 revoked keys have no live enrollment at a bulletin's signer, and their revocations were signed by fallen, unknown or distant keys, or by devices, or do not fit the list. The bulletin then clears some, at a depot that holds a live enrollment and lacks the revocation. A revoked thief can make any number of such revocations, and the signer cannot tell hers from honest ones.
+Status: limit D. Over 256 revoked keys have no live enrollment at a bulletin's signer, and their revocations were signed by fallen, unknown or distant keys, or by devices, or do not fit the list. The bulletin then clears some, at a depot that holds a live enrollment and lacks the revocation. A thief can make any number of such revocations, and the signer cannot tell hers from honest ones. Some bound is forced, though not this figure.
 
 **Found by** an independent check of the core.
 
@@ -25,3 +25,5 @@ The room that the marks and the vouchers leave now lists the orphans that a trus
 ## What is forced
 
 In one history an admin revokes 300 tablets, hands her team over and is revoked, and the signer never gets those enrollments. In another, her thief revokes 300 made-up keys, or a million. The signer holds facts of the same form in both, and a bulletin is bounded. The marked test is `also_if_their_signer_has_fallen`.
+
+**An independent check of that argument.** The same two histories exist for a signer that is unknown, of another region, or a device: each may be honest or a live thief. A signer that signed nothing beyond its bound would let any such thief take every date. So some bound is forced. The figure of 256 is not: the marked test's 300 would fit, and the patch above lists them, but lets a revoked thief keep every bulletin at 16 KB. The status now says so.

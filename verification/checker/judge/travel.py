@@ -14,7 +14,6 @@ TEAMS_SHARE = 0.04
 # An enrollment pays in advance for its key's usual revocation, which fits in this.
 PREPAID_BYTES = 233
 ORPHANS_BY_ONE_SIGNER, ORPHANS_BY_UNKNOWN_SIGNERS = 256, 1024
-ORPHANS_BY_COORDINATOR, ORPHANS_BY_ROOT = 4096, 8192
 
 
 def check(history, findings):
@@ -185,9 +184,7 @@ def check_orphans(history, findings, run, earlier, later, orphans):
     enrollments, mask = history.catalog.enrollments, history.numbering.mask
     unpaid = (id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask)
     for signer, count in Counter(history.views[id]["author"] for id in unpaid if id in history.views).items():
-        own_room = (ORPHANS_BY_ROOT if signer in history.catalog.roots
-                    else ORPHANS_BY_COORDINATOR if history.catalog.signs_bulletins(signer) else ORPHANS_BY_ONE_SIGNER)
-        room = own_room + (0 if mask(enrollments.get(signer, ())) & earlier.mask else ORPHANS_BY_UNKNOWN_SIGNERS)
+        room = ORPHANS_BY_ONE_SIGNER + (0 if mask(enrollments.get(signer, ())) & earlier.mask else ORPHANS_BY_UNKNOWN_SIGNERS)
         findings.require(count <= room, TAKEN, run, f"took {count} orphans that {signer} signed")
 
 
