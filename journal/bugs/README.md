@@ -875,6 +875,12 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6606](bug-6606-the-console-misnames-what-happened.md) | The console misnames what has happened | fixed |
 | [6607](bug-6607-a-photographed-console-code.md) | A photograph of the console's code gives an admin's powers | fixed |
 | [6700](bug-6700-open-connections-outlive-a-revocation.md) | Open TLS and SSH connections outlived a revocation | fixed |
+| [7100](bug-7100-an-upgraded-radio-sends-256-bytes.md) | An upgraded device could still send frames of 256 bytes | fixed |
+| [7101](bug-7101-a-sleep-during-a-try.md) | A sleep that began during a try was not noticed | fixed |
+| [7102](bug-7102-an-earlier-depot-resends-the-network.md) | A depot of the previous release sends a phone the network in every meeting | open (cost) |
+| [7103](bug-7103-a-single-datagram-needlessly-short.md) | A single datagram was short although the whole revocation would have fitted | fixed |
+| [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
+| [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | open (wrong yes) |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
 | [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | open (stall) |
