@@ -106,7 +106,7 @@ class Run:
         self.all_calls = []
         self.death = self.stop = None
         self.linked_at = math.inf
-        self.on_damage = self.is_old = False
+        self.on_damage = self.is_old = self.lacks_forgotten = False
         self.is_sealed = False  # at its start, the store's seal named a mount in which it had had its second word
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
         self.hearings = []  # from when until when a peer that it refused may have named revoked keys to it
@@ -260,6 +260,7 @@ class History:
             elif kind == "start":
                 run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
                 run.is_sealed, run.is_old = event.get("is_sealed", False), event.get("is_old", False)
+                run.lacks_forgotten = event.get("lacks_forgotten", run.is_old)
                 (self.runs if run.device else self.couriers).append(run)
                 if run.device:
                     self.timelines[run.device].append(run)

@@ -32,7 +32,7 @@ def check_decision(history, findings, call, challenge, others):
     elif call.op == "verifications":
         is_true = {
             "misaddressed": not is_addressed,
-            "expired": challenge and call.end - challenge.start >= CHALLENGE_SECONDS,
+            "expired": call.end - challenge.start >= CHALLENGE_SECONDS if challenge else call.run.lacks_forgotten,
             "forgotten": not challenge,
             "replayed": any(each.start < call.end and not each.error and (not each.body or each.body["answer"] == "allowed") for each in others),
         }

@@ -44,6 +44,12 @@ def predates_0_2_0(program: str) -> bool:
     return subprocess.check_output([program, "--version"], text=True).split()[1].startswith(("0.0.", "0.1."))
 
 
+@functools.cache
+def predates_0_3_0(program: str) -> bool:
+    """Such a release says `expired` of a challenge from before its start, and never `forgotten`."""
+    return subprocess.check_output([program, "--version"], text=True).split()[1].startswith(("0.0.", "0.1.", "0.2."))
+
+
 class Daemon(Api):
     def __init__(self, machine, folder, device=None, is_old=False):
         """Starts it, or else the earlier release. `device` is None for a courier, which only signs and is never judged."""
@@ -54,7 +60,10 @@ class Daemon(Api):
         self.deaf_reader = None
         self.reads_bulletins, self.bulletins = False, set()
         self.following = threading.Lock()
-        recorder.write("start", run=self.run, device=device, is_old=is_old and predates_0_2_0(machine.old_program), is_sealed=names_a_mount(folder / "store" / "seal"))
+        recorder.write(
+            "start", run=self.run, device=device, is_old=is_old and predates_0_2_0(machine.old_program),
+            lacks_forgotten=is_old and predates_0_3_0(machine.old_program), is_sealed=names_a_mount(folder / "store" / "seal"),
+        )
         free = self.free_bytes()
         switch_off_ballast(folder, is_old)
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:

@@ -60,7 +60,16 @@ class Requests(Witnesses):
         self.ask("b", "access", no("revoked"), "a revoked key", key="C", team="t")
 
 
+class OfAnEarlierRelease(Requests):
+    def note(self, kind, **fields):
+        return super().note(kind, **fields | ({"lacks_forgotten": True} if kind == "start" else {}))
+
+
 class Doctored(unittest.TestCase):
+    def test_an_earlier_release_may_say_expired_only_after_a_restart(self):
+        self.assertEqual(violations({"from before a restart": no("expired")}, OfAnEarlierRelease), {})
+        self.assertIn(WHY, violations({"first": no("expired")}, OfAnEarlierRelease))
+
     def test_the_honest_story_passes(self):
         self.assertEqual(violations({}, Requests), {})
 
