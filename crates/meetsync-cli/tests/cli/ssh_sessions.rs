@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::process::{Child, Command, Stdio};
 
 use crate::access::ssh_key;
-use crate::harness::{Device, ERROR, STALE, eventually, text};
+use crate::harness::{Device, ERROR, NO, STALE, eventually, text};
 
 const TEAM: &str = "north/team-17";
 const PROGRAM: &str = env!("CARGO_BIN_EXE_meetsync");
@@ -147,4 +147,19 @@ fn the_hook_fails_unless_pam_names_the_key_of_a_watched_account() {
     };
     assert_eq!(device.plain(&hook).exit, ERROR);
     assert_eq!([exit("team17", "password\n"), exit("operator", "password\n")], [ERROR, 0]);
+}
+
+#[test]
+fn the_hook_fails_if_no_daemon_answers_in_its_folder_or_the_key_is_revoked() {
+    let root = Device::founder();
+    let member = root.member();
+    let methods = format!("publickey {}\n", ssh_key(&member));
+    let exit = || {
+        let pam = [("PAM_TYPE", "open_session"), ("PAM_USER", "team17"), ("SSH_AUTH_INFO_0", &methods)];
+        root.command(&["ssh-session", "--user", "team17"]).envs(pam).status().unwrap().code().unwrap()
+    };
+    assert_eq!(exit(), ERROR);
+    root.ok(&["revoke", &member.key(), "--yes"]);
+    let _daemon = root.serve();
+    assert_eq!(exit(), NO);
 }

@@ -31,9 +31,17 @@ pub fn ssh_session(context: &Context, users: &[String], syslog: Option<&Path>) -
             "sshd names no Ed25519 key for this login of {user}; give --user only accounts that `authorized-keys` decides"
         )));
     }
-    let done =
-        if env::var_os(WATCHING).is_some() { watch(context, &keys, syslog) } else { sshd::start_watcher() };
-    done.map(|()| Exit::Yes).map_err(Failure::System)
+    if env::var_os(WATCHING).is_some() {
+        return watch(context, &keys, syslog).map(|()| Exit::Yes).map_err(Failure::System);
+    }
+    // The watcher waits for a daemon that is down. Given the wrong folder, it would wait for ever and end nothing.
+    let mut daemon = access::daemon(context).with_timeout(access::SSHD_TIMEOUT);
+    for key in keys {
+        if daemon.must_disconnect(key)? {
+            return Ok(Exit::No);
+        }
+    }
+    sshd::start_watcher().map(|()| Exit::Yes).map_err(Failure::System)
 }
 
 /// sshd gives one line for each method that succeeded, such as `publickey ssh-ed25519 AAAA...`.
