@@ -98,6 +98,7 @@ impl From<Error> for ApiError {
                 | CallerError::RevokedRequester(_)
                 | CallerError::FallenGuardian(_)
                 | CallerError::MemberAsSubkey(_)
+                | CallerError::LabelIsFixed(_)
                 | CallerError::OwnScopeNotKept(_)
                 | CallerError::UnfitSponsor(_)
                 | CallerError::RootCannotMove

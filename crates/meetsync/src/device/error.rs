@@ -179,6 +179,11 @@ pub enum CallerError {
         "{0:.8} is the key of an admin or a device, so it cannot be a subkey too: a device that lacked this enrollment would wrongly deny it; have it ask with a fresh key from a new folder, or add it to the team's roster"
     )]
     MemberAsSubkey(Key),
+    /// The key is trusted under another label, or under none, and would get no higher role. Lists would not show the new label.
+    #[error(
+        "{0:.8} is enrolled already, and its label cannot be changed, so nothing was signed; leave the label out, or have its device join with a fresh key"
+    )]
+    LabelIsFixed(Key),
     /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.
     #[error("give the scope of a rescued admin: this device's own may be wider than her old key's")]
     ScopeNeeded,

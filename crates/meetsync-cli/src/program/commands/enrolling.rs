@@ -265,7 +265,8 @@ fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(Requ
     Ok((review, Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as })))
 }
 
-/// Lists take a key's label from its first live enrollment in the highest role, so no further one can change it.
+/// The library refuses a label that lists would not show. This says so before any question is asked, and passes over a
+/// label that only the request asks for.
 fn label_in_lists(
     context: &Context,
     args: &Enroll,
@@ -274,8 +275,7 @@ fn label_in_lists(
     asked: Option<Label>,
 ) -> Result<Option<Label>> {
     let known = context.client()?.summaries(&[key])?.swap_remove(0);
-    let is_promoted = matches!((known.role, role), (Some(Role::Subkey), Role::Device))
-        || (role == Role::Admin && known.role != Some(Role::Admin));
+    let is_promoted = known.role.is_some_and(|had| role < had);
     if known.standing != Standing::Trusted || is_promoted || asked.is_none() || asked == known.label {
         return Ok(asked);
     }

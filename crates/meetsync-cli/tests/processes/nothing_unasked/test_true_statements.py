@@ -110,6 +110,20 @@ class Enrolling(Case):
             self.root.ok(*enroll, "--label", "Bea", "--role", "admin", "--scope", "north")
             self.assertEqual(self.label_of(tablet.key), "Bea")
 
+    def test_and_by_the_api(self):
+        for number, first in enumerate(("Ana", None)):
+            tablet = self.device(f"tablet{number}")
+            consent = tablet.ok("join", self.root.ok("invite")["invitation"])["consent"]
+            terms = {"consent": consent, "role": "device", "even_if_known": True, "even_if_stale": True}
+            self.assertEqual(self.root.api("POST", "/v1/enrollments", terms | {"label": first})[0], 200)
+            facts = self.root.ok("status")["facts"]
+            status, reply = self.root.api("POST", "/v1/enrollments", terms | {"label": "Bea"})
+            self.assertEqual((status, self.root.ok("status")["facts"]), (400, facts))
+            self.assertIn("cannot be changed", reply["error"]["message"])
+            for again in {"label": first}, {}, {"label": "Bea", "role": "admin", "scope": "north"}:
+                self.assertEqual(self.root.api("POST", "/v1/enrollments", terms | again)[0], 200, again)
+            self.assertEqual(self.label_of(tablet.key), "Bea")
+
     def test_a_sheet_with_an_end_date_enrolls_nobody(self):
         tablet, request = self.root.request("tablet")
         requests, sheet = self.home / "requests", self.home / "sheet.csv"

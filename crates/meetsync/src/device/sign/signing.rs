@@ -35,7 +35,7 @@ pub struct Terms {
     pub role: Role,
     /// By default, the sponsor's.
     pub scope: Option<Scope>,
-    /// What people are to call it.
+    /// What people are to call it. A key that is trusted already gets another label only with a higher role.
     pub label: Option<Label>,
     /// Zero leaves it at the default.
     pub allowance_mb: u32,

@@ -182,6 +182,7 @@ impl Device {
             review.check_not_revoked(terms.even_if_revoked)?;
             review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
             review.check_guardians()?;
+            check_label_would_show(&self.trust()?, consent.key, terms)?;
         }
         Ok(())
     }
@@ -194,6 +195,17 @@ fn check_may_be_subkey(trust: &Trust, key: Key) -> Result<(), Error> {
     let highest = trust.all_grants(&key)?.next().transpose()?;
     let is_member = highest.is_some_and(|grant| grant.role != Role::Subkey);
     if is_member { Err(CallerError::MemberAsSubkey(key).into()) } else { Ok(()) }
+}
+
+/// Lists take a key's label from its first live enrollment in the highest role, so only a higher role brings another.
+fn check_label_would_show(trust: &Trust, key: Key, terms: &Terms) -> Result<(), Error> {
+    let Some(label) = &terms.label else { return Ok(()) };
+    let Some(listed) = trust.live_grant(&key)?.filter(|grant| grant.role <= terms.role) else {
+        return Ok(());
+    };
+    let enrollment = trust.ancestry(&listed.id)?.pop();
+    let is_same = enrollment.as_ref().and_then(|fact| fact.as_enrollment()?.label.as_ref()) == Some(label);
+    is_same.then_some(()).ok_or(CallerError::LabelIsFixed(key).into())
 }
 
 /// A thief above the old key can have added a wider enrollment, so each one counts.
