@@ -38,6 +38,10 @@ class RequestWithoutItsTrail(NetworkTest):
     def test_and_if_the_folder_is_lost_before_the_first_meeting(self):
         self.assert_the_root_is_told(is_device_given=True, is_app_restarted=True, is_wiped=True)
 
+    @known_issue(1015, "nobody names the old key")
+    def test_and_if_it_was_made_without_the_device_and_the_app_is_killed(self):
+        self.assert_the_root_is_told(is_device_given=False, is_app_restarted=True)
+
 
 class OpenConnections(NetworkTest):
     def test_only_those_of_a_revoked_key_must_end(self):

@@ -162,7 +162,7 @@ fn describe_later(names: &KeyNames, later: &LaterKeys) -> Vec<String> {
                 .into(),
         );
     }
-    if !later.is_complete {
+    if !later.is_complete && !later.lacks_only_cut_off {
         lines.push(may_have("a NEW KEY"));
     }
     lines
@@ -175,9 +175,8 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
 fn may_have(which: &str) -> String {
     format!(
         "Its device may have {which} that is not named here, since this one may not hold all facts, or could not read \
-         them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys. Of those that a \
-         revoked admin enrolled, which are cut off, no device is sure to know: the oldest store that was never compacted \
-         knows most."
+         them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys. Of keys that are \
+         cut off, the oldest store that was never compacted knows most."
     )
 }
 

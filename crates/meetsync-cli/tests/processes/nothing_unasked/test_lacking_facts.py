@@ -87,8 +87,7 @@ class OtherKeys(TwoRegions):
         path = f"/v1/later-keys?key={self.old}"
         self.assertEqual(self.root.api("GET", path)[1]["keys"], [self.new])
         self.root.ok("compact", "--yes")
-        later, none = self.root.api("GET", path)[1], {"keys": [], "is_complete": True}
-        self.assertNotEqual(later, none, "it says that there is none")
+        self.assertFalse(self.root.api("GET", path)[1]["is_complete"], "it says that there is none")
 
     def test_nor_if_a_wipe_did(self):
         self.move_south(None)
@@ -96,7 +95,17 @@ class OtherKeys(TwoRegions):
         shutil.rmtree(self.alma.dir / "store")
         self.gather(self.alma.serve())
         later = self.alma.api("GET", f"/v1/later-keys?key={self.old}")[1]
-        self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
+        self.assertFalse(later["is_complete"], "it says that there is none")
+
+    def test_the_revocation_of_an_admin_makes_only_a_partial_device_warn_of_new_keys(self):
+        self.move_south("north")
+        self.admin("idle", "east")
+        self.root.ok("revoke", "idle", "--yes")
+        self.gather(self.alma)
+        self.assertIn("may have a NEW KEY", self.alma.run("revoke", self.old, "--yes").stdout)
+        said = self.root.run("revoke", self.old, "--yes").stdout
+        self.assertIn(self.new, said)
+        self.assertNotIn("may have", said)
 
     def test_every_device_says_what_it_may_lack_where_an_admin_fell(self):
         self.move_south(None)
@@ -129,7 +138,7 @@ class OtherKeys(TwoRegions):
         self.root.ok("revoke", "sam", "--yes")
         self.gather(away.serve())
         later = away.api("GET", f"/v1/later-keys?key={old}")[1]
-        self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
+        self.assertFalse(later["is_complete"], "it says that there is none")
 
 
 class Commands(TwoRegions):

@@ -225,6 +225,9 @@ enum MoveRisk {
 #[uniffi::remote(Record)]
 struct LaterKeys {
     keys: Vec<Key>,
-    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read, or an admin is revoked.
     is_complete: bool,
+    /// The list is incomplete only because an admin is revoked. A key that it lacks is cut off, and so needs no warning.
+    #[uniffi(default = false)]
+    lacks_only_cut_off: bool,
 }

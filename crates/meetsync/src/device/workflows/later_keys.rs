@@ -32,8 +32,21 @@ const MAX_FALSE_EACH: usize = 8;
 pub struct LaterKeys {
     /// Those that are not revoked. The key before each has signed for it.
     pub keys: Vec<Key>,
-    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read, or an admin is revoked.
     pub is_complete: bool,
+    /// The list is incomplete only because an admin is revoked. A key that it lacks is cut off, and so needs no warning. If a
+    /// handover brings that key back, the sponsor's word on the move comes with it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_only_cut_off: bool,
+}
+
+impl LaterKeys {
+    /// `others` says whether the search has read all words that can still travel.
+    fn new(trust: &Trust, keys: Vec<Key>, others: Absence) -> Result<Self, Error> {
+        // A device can move to any scope, and no device knows that it had all that a revoked admin signed.
+        let lacks_only_cut_off = others.is_ok() && trust.view().has_revoked_admin()?;
+        Ok(Self { keys, is_complete: others.is_ok() && !lacks_only_cut_off, lacks_only_cut_off })
+    }
 }
 
 /// A key whose device has taken another.
@@ -76,14 +89,14 @@ impl Device {
         for later in all.found {
             keys.extend((!trust.is_revoked(&later)?).then_some(later));
         }
-        Ok(LaterKeys { keys, is_complete: all.others.and(others).is_ok() })
+        LaterKeys::new(&trust, keys, all.others.and(others))
     }
 
     /// The same, with those that are revoked.
     #[doc(hidden)]
     pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
         let Findings { found, others } = self.keys_after(vec![key])?;
-        Ok(LaterKeys { keys: found, is_complete: others.is_ok() })
+        LaterKeys::new(&self.trust()?, found, others)
     }
 
     /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does
@@ -186,10 +199,6 @@ impl Device {
         verifier.follow(self.network(), &said, &mut found, |_| Ok(true))?;
         if verifier.has_run_out {
             others = Err(Gap::TooMuchToRead);
-        }
-        // A fallen sponsor's word may be missing, and a handover can still bring back the key that it named.
-        if trust.view().has_revoked_admin()? {
-            others = Err(Gap::CutOff);
         }
         Ok(Findings { found: found.split_off(given), others })
     }

@@ -72,7 +72,7 @@ const earlierKeysWarning = () =>
 
 // A device that has just moved is still known by its old key.
 async function laterKeys(key) {
-  const { keys, is_complete } = await get("later-keys", { key }).catch(() => ({ keys: [], is_complete: false }));
+  const { keys, is_complete, lacks_only_cut_off } = await get("later-keys", { key }).catch(() => ({ keys: [] }));
   return [
     keys.length > 0 && [
       banner(
@@ -82,7 +82,7 @@ async function laterKeys(key) {
       ),
       keyList(keys),
     ],
-    !is_complete &&
+    !(is_complete || lacks_only_cut_off) &&
       banner(
         "warn",
         "This device does not hold all facts, or could not read them",
