@@ -1,6 +1,6 @@
 # Bug 1015: a request without its trail hides the earlier key
 
-Status: limit C. An app's device moves by a request that reaches its sponsor without the earlier keys, and its folder has no copy of that request: it is wiped before the device's first meetings, or the app gave no open device and was killed before opening one. No admin is then told of the earlier key, unless the app hands the request in again. Such a device holds just what a newcomer does.
+Status: limit C. An app's device moves by a request that reaches its sponsor without the earlier keys, and its folder has no copy of that request: it is wiped before the device's first meetings, or the app gave no open device and was killed before opening one. No admin is then told of the earlier key, unless the app hands the request in again. Only that request proves the earlier key, so the device holds the same as one that was given a new key and had no such proof, and its sponsor got the same bytes.
 
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
@@ -55,3 +55,6 @@ A second opinion asked that the file be durable before the first revocation, and
 Tests: `test_earlier_keys.py` in the bindings. Cost: one small file after a move, and one look for it after each change.
 
 **The rest is limit C.** A wiped device that has moved and a wiped newcomer have the same key store and the same empty folder, and their sponsors got the same bytes. Its test is marked.
+
+An independent check added a marked test for the other case, a request that is made without the device. It also corrected the status: such a folder still has the old key's store, so it does not look like a newcomer's. It looks like one on which another owner's key was opened, and no admin could act on that.
+The limit holds for the library, not for the app: one that has saved the request with its key, as the manual asks, can hand it in.

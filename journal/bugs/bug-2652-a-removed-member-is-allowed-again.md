@@ -1,6 +1,6 @@
 # Bug 2652: a removed member is allowed again, although nobody added him
 
-Status: limit F. A removed member is allowed again if another admin, who had not heard of the removal, signs a higher version that lists him, or if the admin who removed him is revoked. The first follows from the rule that the highest version wins, and the device flags it. In the second, the admin's removal has the same bytes as one that her thief signed. To remove a member for good, revoke its key.
+Status: limit F. A removed member is allowed again if another admin, who had not heard of the removal, signs a higher version that lists him, or if the admin who removed him is revoked. The first is a rule of the design and no impossibility: the highest version wins, and the device sees the undone removal and flags it. In the second, the admin's removal has the same bytes as one that her thief signed. To remove a member for good, revoke its key.
 
 **Found by** a reading of the limits, where it is limit F. **Open.**
 

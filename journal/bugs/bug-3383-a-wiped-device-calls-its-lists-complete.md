@@ -26,3 +26,19 @@ So a list has the gap `cut_off` on every device once an admin whose scope overla
 The marked test passes unchanged. `test_whoever_caught_up_after_an_admin_fell_…` demanded no gap on the root and on an admin who was present. It now demands the gap on all three devices in the fallen admin's scope, and none in another.
 
 Cost: no refusal. After the first revocation of an admin, each `revoke` says for good that the device may have a new key, and the note no longer tells which device knows more. That is a loss: a note that always shows is soon overlooked.
+
+## The warning is narrowed
+
+An independent check took that loss back. `later-keys` stays incomplete, and `lacks_only_cut_off` says when a revoked admin is the only reason. `revoke` and the console then give no warning. They still give it on a device that is partial, has not caught up, or had too much to read.
+
+A key that is missing for that reason alone is cut off, so no device that holds the admin's revocation trusts it. A handover copies the word on the move together with the enrollment, and a device whose live sponsors have no such word publishes its own. So a key that comes back is named like any other, and its revoker is told for 30 days.
+
+| option | why not |
+| --- | --- |
+| warn only if the revoked admin's scope overlaps the key's | A device can move to any scope |
+| warn only if the admin was revoked after the key was enrolled | It guesses from the order of the log again, and would still warn of every key that is older than the latest such revocation |
+| a calmer sentence on every `revoke` | It is still always there, and there is nothing that the reader can do about it |
+
+Cost: if a handover brings such a key back more than 30 days after the old key's revocation, the revoker has had no hint. `later-keys` then names it.
+
+Test: `test_the_revocation_of_an_admin_makes_only_a_partial_device_warn_of_new_keys`. Three tests compared the reply with one complete reply, so that any new field would have satisfied them. They now read `is_complete`.

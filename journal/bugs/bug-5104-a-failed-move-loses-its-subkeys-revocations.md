@@ -1,6 +1,6 @@
 # Bug 5104: after a move failed on a full disk, the next request lacked the subkeys' revocations
 
-Status: limit A. A device with more than about four subkeys moves, and its request has no room for all their revocations. Its sponsor trusts the others until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code.
+Status: limit A. A device with more than about four subkeys moves, and its request has no room for all their revocations. Its sponsor trusts the others until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code. Some bound is forced, though not this figure.
 
 **Found by** an independent check of the operator's tools. **Fixed.**
 
@@ -23,3 +23,5 @@ A second check reran the case, and moved a device with six subkeys nine times, t
 `join` and `rescue` now name the revocations that the request has no room for, and print a bundle of them (`not_carried`). An app makes that with `Device.bundle` of the plan's subkeys.
 
 **The rest is limit A.** The sponsor gets the same request whether a further subkey was revoked or not. `test_the_request_alone_ends_them_all`, in `test_moving_without_room.py`, is marked.
+
+An independent check moved a device with nine subkeys: the request carried four, and the bundle the other five. A second `join`, which only shows the request again, does not print the bundle again. The first meeting still brings them.

@@ -6,7 +6,7 @@ Status: fixed
 
 | what happened | fix |
 | --- | --- |
-| A second `enroll --label` reported success, and lists kept the first label | The command refuses it, unless the key gets a higher role, whose label lists do show. If only the request asks for another label, the first stays. The API is as it was: it returns the fact, and claims nothing about lists |
+| A second `enroll --label` reported success, and lists kept the first label | The command refuses it, unless the key gets a higher role, whose label lists do show. If only the request asks for another label, the first stays. The API and the bindings at first still signed it. After an independent check the library refuses it (`CallerError::LabelIsFixed`, `test_and_by_the_api`) |
 | `roster add --json` printed its result, and then an error if the daemon had died | It looks up all that it will say before it signs. `roster remove` and `allowance raise` had the same fault and the same fix |
 | `verify` called the bytes of an app's `sign_request` "not a signed request" | A file that is neither hex, text nor an image is taken as the bytes |
 | `enroll-all` passed over a column `expires`, and enrolled the keys for good. With `--json` it did not even say so | A filled column whose heading names an end stops the run. The question says that an enrollment lasts until it is revoked, and the JSON names the unread columns |

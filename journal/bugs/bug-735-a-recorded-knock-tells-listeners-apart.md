@@ -45,3 +45,19 @@ It ended once that key was opened anew (no bytes), and after one meeting with a 
 **What is left:** links that begin before the next request is signed share a key. That is milliseconds, unless the key store refuses. `nor_before_it_has_signed_its_next_request` is marked.
 
 Cost: one signature after each link, only while the device lacks the secret. An outsider can cause those.
+
+## Two attempts at the rest
+
+An independent check built two of the options, in [a patch](bug-735-a-pool-and-single-use.patch) in which the variable `MUT` picks one. Neither ends the leak.
+
+| attempt | what happened |
+| --- | --- |
+| Eight requests are signed when the device opens (`MUT=pool`) | The marked test no longer shows the leak, and the 15 other tests of `without_secret.rs` pass. Nor does it after 7 earlier calls (`CALLS=7`). After 8 the leak is back, and an outsider who can play an answer to a device can call it 8 times. So a pool would hide the bug from its test, and from nobody else |
+| A request is never sent twice (`MUT=once`) | After one call the device sends nothing at all until it has signed again, which fails two more tests. So one call keeps a locked phone from the secret and from every revocation, and its silence identifies it as well as the answer did |
+
+Two more were only argued.
+
+- **A pool, and then a decoy request.** The outsider drains one device, and later relays each device's request to a member. All but the drained one go on after the answer.
+- **Bind an answer to the link's own request,** which needs no signer. A stand-in's answer has no spare byte. To derive its sealing from the request would make a replayed request get the same answer twice, which shows whom the member trusts. An earlier release would not bind its answers either.
+
+The cure is a request that a key of the run signs, with that key certified once when the device opens. That is a new message, which devices of 0.2.0 cannot read.
