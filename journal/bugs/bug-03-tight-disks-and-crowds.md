@@ -1,6 +1,6 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
-Status: open (wrong yes). One sponsor has over 256 revoked keys in a subtree that is full both on a device and on the only carrier that it meets. The carrier sends only a few of those revocations, and the device refuses the other keys for one period after the allowance is raised. If their enrollments then come from a peer that has not heard, it trusts them. After raising an allowance, let the device meet a peer that has the revocations.
+Status: open (wrong yes). One sponsor has over 256 revoked keys in a subtree that is full both on a device and on the only carrier that it meets. The carrier sends only a few of those revocations, and the device refuses the other keys for one period after the allowance is raised. If their enrollments then come from a peer that has not heard, it trusts them. The wait also ends by time if over 64 sponsors have such keys, or if a full disk caused it. After raising an allowance, let the device meet a peer that has the revocations.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
-Status: limit A. A device under repair notes a carrier's old revocations until half of that carrier's share of its room for names is used, which is about 100,000 keys, and learns of the rest only after the repair. It has no room for all, and cannot tell which of them it needs.
+Status: open (wrong yes). A device that is under repair lacks more than about 700 of a carrier's revocations, and meets that carrier only once or a few times. It learns of 256 more in each call, and after the repair it trusts the remaining keys until it meets a holder of their revocations. After a repair, let the device meet a well-informed one first.
 
 **Found by:** a tester of the core.
 
@@ -50,3 +50,7 @@ So the marked test, which demanded all 600 whole, is replaced. The new one deman
 On real daemons with 900 revocations (`test_fetched_in_repair.py`), the last release says yes for 420 keys after the repair, and this one for none. If either side runs the last release, the meetings end as before, and the 420 remain.
 
 **Cost.** A fetched key is refused where it could have been denied, until the first meeting with a holder. If very many are doubted, their subtrees are widened, and the device is no witness for those meanwhile. A meeting with a device under repair has up to 64 KB of names more, if the carrier holds more than its final revocations.
+
+## An independent check of that argument
+
+It holds beyond the carrier's share, which is limit A. It does not cover a call that runs to its end with room to spare: the carrier has named every key, and the device asks for only 256 of them, once. Further turns in the same call would end that, and were not built. So the bug is open again. `one_call_tells_it_of_1000` is marked, and its control has 700.

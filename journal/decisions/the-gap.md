@@ -67,10 +67,10 @@ Both of the simulator's judges demand the refusal, and an answer once the carrie
 ## What is left
 
 - **A carrier that has forgotten.** If it was wiped and has caught up again, or was restored whole, it cannot know what it held back. Its meeting closes the gap, which is limit C on that carrier. The rosters that the device has seen are still awaited by name.
-- **A disk that takes not even a file's name, and a kill before it works again.** Its bytes are then those of a device that has met nobody, which is limit A.
-- **The part of a file that an import never read.** The import stops at its first full batch, and says so. The device is given nothing that shows whether more was to come.
+- **A disk that takes not even a file's name, and a kill before it works again.** Its bytes are then those of a device that has met nobody, which is limit A. An independent check found that this holds only if the disk takes no change at all: see [bug 6904](../bugs/bug-6904-no-file-for-the-gap.md).
+- **The part of a file that `add` never read.** It stops at the first batch that fails, and says so. `import` [goes on](../bugs/bug-6900-a-failed-import-passes-over-removals.md). The device is given nothing that shows whether more was to come.
 - **After one period** the device answers as its witnesses do, which is limit A.
-- **A wipe opens no gap,** although it loses more than any damage. It is limit C, and a day without answers after every wipe was judged too dear.
+- **A wipe opens no gap,** although it loses more than any damage. It is limit C, and a day without answers after every wipe was judged too dear. An independent check did not uphold limit C while the second folder shows the loss: see [bug 6903](../bugs/bug-6903-a-restored-store-forgets-removals.md).
 
 ## Wrong guesses
 

@@ -122,7 +122,9 @@ impl Ledger {
         let declined = checked.iter().enumerate().filter(|(place, _)| is_declined(*place));
         let declined = declined.filter_map(|(_, fact)| fact.as_deref().ok());
         let is_kept = self.keep(FactSource::Operator, declined.clone());
-        let hash = || FactId::of(&checked.iter().flatten().flat_map(|fact| fact.id().0).collect_vec());
+        // Once a disk has failed, an import leaves out other facts, which its repetition then has.
+        let deciding = checked.iter().flatten().filter(|fact| fact.can_change_a_roster());
+        let hash = || FactId::of(&deciding.clone().flat_map(|fact| fact.id().0).collect_vec());
         if declined.clone().next().is_none() {
             self.note_imported(hash);
         } else if are_awaited && let Err(error) = self.await_added(declined, hash()) {

@@ -172,10 +172,14 @@ impl Importer {
         })
     }
 
-    /// A disk that has failed may still take revocations, so those go on.
+    /// A disk that has failed may still take revocations, so those go on. So do the facts that can change a roster: the
+    /// device awaits those that it has seen and declined.
     fn add(&mut self, file: &[u8]) -> Result<Vec<Key>> {
-        let revocations = || fact_file::entries(file).flatten().filter(|fact| revoked_key(fact).is_some());
-        let reduced = self.disk_error.is_some().then(|| fact_file::encode(revocations()));
+        let goes_on = |fact: &&[u8]| {
+            Fact::decode(fact).is_ok_and(|fact| fact.as_revocation().is_some() || fact.can_change_a_roster())
+        };
+        let reduced = || fact_file::encode(fact_file::entries(file).flatten().filter(goes_on));
+        let reduced = self.disk_error.is_some().then(reduced);
         match self.summary.add_part(&mut self.client, reduced.as_deref().unwrap_or(file)) {
             Err(Failure::Client(error))
                 if matches!(

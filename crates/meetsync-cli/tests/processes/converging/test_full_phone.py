@@ -1,6 +1,8 @@
 """A phone goes on answering after another program has filled its disk. `scripts/full-week` repeats the week on ext4 and Btrfs."""
 
 import contextlib
+import functools
+import inspect
 import os
 import random
 import subprocess
@@ -19,10 +21,11 @@ NO_BALLAST = "disk_ballast_bytes = 0\n"
 
 
 def where_it_may_mount(test):
+    @functools.wraps(test)
     def run(self):
         if "MAY_MOUNT" in os.environ:
             return test(self)
-        command = ["unshare", "-rm", sys.executable, "-B", __file__, f"{type(self).__name__}.{test.__name__}"]
+        command = ["unshare", "-rm", sys.executable, "-B", inspect.getfile(test), f"{type(self).__name__}.{test.__name__}"]
         done = subprocess.run(command, env={**os.environ, "MAY_MOUNT": ""}, capture_output=True, text=True, check=False)
         self.assertEqual(done.returncode, 0, done.stderr[-3000:])
 

@@ -51,14 +51,14 @@ class Waiting(ProcessTest):
         return [key for key in keys if self.tablet.run("check", key).returncode == YES]
 
 
-def enroll(sponsor, count):
+def enroll(sponsor, count, **terms):
     network, above = bytes.fromhex(sponsor.api("GET", "/v1/status")[1]["network"]), bytes.fromhex(sponsor.key)
 
     def enrollment():
         secret = Ed25519PrivateKey.generate()
         key = secret.public_key().public_bytes_raw()
         signature = secret.sign(b"meetsync\x02" + network + b"\x01" + key + above + b"\x00")
-        return {"consent": {"key": key.hex(), "guardians": {"keys": [], "quorum": 0}, "signature": signature.hex()}, "role": "device", "even_if_stale": True}
+        return {"consent": {"key": key.hex(), "guardians": {"keys": [], "quorum": 0}, "signature": signature.hex()}, "role": "device", "even_if_stale": True, **terms}
 
     enrollments = [enrollment() for _ in range(count)]
     for start in range(0, count, 500):

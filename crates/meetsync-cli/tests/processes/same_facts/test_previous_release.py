@@ -4,7 +4,9 @@ import os
 import unittest
 from pathlib import Path
 
+from known_issues import known_issue
 from support import NO, STALE, YES, Device, ProcessTest
+from test_kept_in_repair import enroll
 
 PREVIOUS = os.environ.get("MEETSYNC_PREVIOUS", "")
 TEAM = "north/a"
@@ -86,6 +88,23 @@ class WithThePreviousRelease(ProcessTest):
         self.depot.meet(self.root)
         phone.meet(self.depot)
         self.assertEqual(self.answers(phone), [YES, NO, NO])
+
+    def assert_it_finishes_its_call_to_a_phone(self, devices_of_the_root):
+        self.begin(self.device("root"), Previous(self, "depot"))
+        enroll(self.root, devices_of_the_root, scope=TEAM)
+        phone = self.device("phone")
+        request = phone.ok("join", self.root.ok("invite")["invitation"], "--keep", TEAM)["request"]
+        phone.ok("accept", self.root.ok("enroll", request, "--scope", TEAM, "--even-if-stale", "--yes")["welcome"])
+        self.depot.meet(self.root)
+        phone.serve().ok("meet", self.root.address)
+        self.assertEqual(self.depot.api("POST", "/v1/meetings", {"address": phone.address})[1]["outcome"], "partial")
+
+    def test_control_it_finishes_its_call_to_a_phone_of_a_small_team(self):
+        self.assert_it_finishes_its_call_to_a_phone(10)
+
+    @known_issue(6905, "'cut' != 'partial'")
+    def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
+        self.assert_it_finishes_its_call_to_a_phone(30)
 
     def test_its_store_opens_whole_after_the_upgrade(self):
         self.begin(Previous(self, "root"), Previous(self, "depot"))

@@ -48,18 +48,18 @@ impl Device {
     /// catch up from, it also lets a store that has noticed a loss be [declared current](Self::declare_current).
     ///
     /// It also ends [`Staleness::FactsMissed`], as the word that the device has been given every roster and admin that
-    /// it missed. A device that refuses everything for dropped revocations needs a second call for that.
+    /// it missed. A device that also refuses for dropped revocations needs a second call for that.
     ///
     /// **If that word is false**, the device and its peers trust the keys whose revocations it still lacks, and allow the
     /// members whose removals it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<(), Error> {
         self.check_process()?;
-        // Under the alarm the operator was asked for revocations, and not for rosters.
-        if self.0.ledger.alarm().is_none() {
+        // Those refusals have asked the operator for revocations, and not for rosters.
+        let has_ended_waits = self.0.ledger.end_lasting_waits();
+        if self.0.ledger.alarm().is_none() && !has_ended_waits {
             self.0.ledger.close_gap();
         }
         self.0.ledger.home.clear_alarm()?;
-        self.0.ledger.end_lasting_waits();
         if self.store().has_unmended_loss() {
             self.store().mark_loss_mended()?;
         }

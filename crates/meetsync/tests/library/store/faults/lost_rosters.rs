@@ -32,11 +32,19 @@ fn meet_a_witness_with(tablet: &Tablet, facts: &[Fact]) {
     (0..2).for_each(|_| dock(&tablet.device, &witness));
 }
 
-/// The version in force, or `None` if a roster is awaited, by name or as part of a gap.
+/// The version in force, or `None` if a roster is awaited. A gap would hide a failure of the list, so it is an error here.
 fn version(tablet: &Tablet, team: usize) -> Option<u64> {
     match tablet.device.roster(&tablet.net.teams[team][0].scope) {
-        Err(Error::Stale(Staleness::FactAwaited { .. } | Staleness::FactsMissed { .. })) => None,
+        Err(Error::Stale(Staleness::FactAwaited { .. })) => None,
         answer => Some(answer.unwrap().map_or(0, |roster| roster.version)),
+    }
+}
+
+/// The same, but `None` also while a gap is open.
+fn version_unless_gap(tablet: &Tablet, team: usize) -> Option<u64> {
+    match tablet.device.roster(&tablet.net.teams[team][0].scope) {
+        Err(Error::Stale(Staleness::FactsMissed { .. })) => None,
+        _ => version(tablet, team),
     }
 }
 
@@ -180,7 +188,7 @@ fn a_loss_that_no_index_names_stops_every_team_for_a_period_after_catching_up() 
         net.clock.advance(tablet.settings.stale_after);
         tablet = tablet.restart();
         meet_a_witness_with(&tablet, &[]);
-        assert_eq!([1, 2].map(|team| version(&tablet, team)), expected);
+        assert_eq!([1, 2].map(|team| version_unless_gap(&tablet, team)), expected);
         assert!(tablet.device.is_trusted(&net.teams[1][3].key()).unwrap());
     }
 }
@@ -211,7 +219,7 @@ fn version_after(end: fn(&Tablet)) -> Option<u64> {
     spoil(&tablet, &rosters[1]);
     let tablet = tablet.mended();
     meet_a_witness_with(&tablet, &[]);
-    version(&tablet, 1)
+    version_unless_gap(&tablet, 1)
 }
 
 #[test]
@@ -343,10 +351,10 @@ fn too_many_declined_ones_stop_every_team_for_a_period() {
     let of_root =
         Vec::from_iter(net.teams[..10].iter().map(|team| net.root.roster(team[0].scope.as_str(), 1, &[])));
     let tablet = after_declining(&net, &of_root);
-    assert!((0..24).all(|team| version(&tablet, team).is_none()));
+    assert!((0..24).all(|team| version_unless_gap(&tablet, team).is_none()));
     net.clock.advance(tablet.settings.stale_after);
     meet_a_witness_with(&tablet, &of_root);
-    assert!((0..10).all(|team| version(&tablet, team) == Some(1)));
+    assert!((0..10).all(|team| version_unless_gap(&tablet, team) == Some(1)));
 }
 
 #[test]
@@ -369,7 +377,7 @@ fn version_below_declined_conflicts(count: u64) -> Option<u64> {
     let tablet = tablet(&net, &[first]);
     decline(&tablet, &[&conflicts[..], &[removal]].concat());
     meet_a_witness_with(&tablet, &conflicts);
-    version(&tablet, 1)
+    version_unless_gap(&tablet, 1)
 }
 
 #[test]
@@ -386,9 +394,50 @@ fn also_in_an_import_until_that_is_repeated() {
     let tablet = tablet.restart();
     give(&tablet.device, &conflicts);
     meet_a_witness_with(&tablet, &[]);
-    assert_eq!(version(&tablet, 1), None, "an older roster answers");
+    assert_eq!(version_unless_gap(&tablet, 1), None, "an older roster answers");
     give(&tablet.device, &import);
-    assert_eq!(version(&tablet, 1), Some(2));
+    assert_eq!(version_unless_gap(&tablet, 1), Some(2));
+}
+
+/// The store's disk takes no write, and the second is read-only after the first of two carriers. Bug 6901.
+#[test]
+fn a_readable_copy_of_the_gap_does_not_hide_a_carrier_that_neither_disk_could_note() {
+    for is_second_read_only in [false, true] {
+        let net = Network::new();
+        let tablet = tablet(&net, &[]);
+        let carriers =
+            [17, 18].map(|team| net.device(&net.teams[team][4], &net.filler_in(team..team + 1, 1)));
+        tablet.store.fill_up();
+        dock(&tablet.device, &carriers[0]);
+        if is_second_read_only {
+            tablet.copy.make_read_only();
+        }
+        dock(&tablet.device, &carriers[1]);
+        tablet.store.make_room();
+        tablet.copy.let_writes_succeed();
+        let tablet = tablet.restart();
+        let versions = carriers.each_ref().map(|carrier| {
+            dock(&tablet.device, carrier);
+            version_unless_gap(&tablet, 1)
+        });
+        assert_eq!(versions, [None, Some(0)]);
+    }
+}
+
+/// The second folder shows that the store is an old copy.
+#[test]
+#[should_panic(expected = "an older roster answers")] // Known issue: bug 6903.
+fn nor_does_a_restored_store_answer_from_an_older_roster() {
+    let net = Network::new();
+    let [first, removal] = versions(&net);
+    let tablet = tablet(&net, &[first]);
+    let backup = tablet.store.image();
+    tablet.take_from_peer(&[removal]);
+    tablet.store.restore(backup);
+    let tablet = tablet.restart();
+    assert!(!tablet.device.status().unwrap().caught_up);
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version_unless_gap(&tablet, 1), None, "an older roster answers");
 }
 
 #[test]

@@ -180,6 +180,27 @@ fn nor_beyond_the_room_for_their_names() {
     assert_eq!([3, 4].map(trusted_after_the_wait), [0; 2]);
 }
 
+/// The refusal that lasts asks the operator only for revocations. Bug 6902.
+#[test]
+fn the_word_that_ends_a_lasting_wait_leaves_a_gap_open() {
+    let net = Network::new();
+    let (admin, team) = (&net.teams[0][0], &net.teams[1]);
+    let [west, _] = both_full(&net, &[net.roster(&team[0], 1, team)], &[]);
+    let groups = revoked(&net, admin, Role::Device, 600).1;
+    west.ledger().deliver(&groups, || ()).unwrap();
+    west.fill_disk();
+    west.hear(&[net.enroll(&team[3], Role::Subkey).enrollment()]);
+    west.disk.make_room();
+    net.clock.advance(Duration::from_secs(1));
+    give(&west, &groups.concat());
+    let answers = [(); 2].map(|()| {
+        west.declare_handed_in_again().unwrap();
+        west.meet(&Node::new(&net, 18, &[]));
+        west.allows(&team[5].key(), &team[0].scope)
+    });
+    assert_eq!(answers, [None, Some(true)]);
+}
+
 /// The carrier says only that they are too many to name, and sends a few.
 #[test]
 #[should_panic(expected = "the wait has ended")] // Known issue: bug 3.

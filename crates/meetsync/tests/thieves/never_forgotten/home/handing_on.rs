@@ -65,20 +65,20 @@ fn one_that_takes_no_write_hands_on_all_in_some_meetings_and_none_is_complete() 
 }
 
 /// It meets the carrier of `count` revocations of subkeys, and after its repair only witnesses that have not heard.
-fn assert_no_yes_for_any_that_was_carried(scene: &Scene, count: usize) {
+fn assert_no_yes_for_any_that_was_carried(scene: &Scene, count: usize, calls: usize) {
     let admin = &scene.net.teams[1][0];
     let keys = Vec::from_iter((0..count).map(|_| scene.net.enroll(admin, Role::Subkey)));
     let history = Vec::from_iter(keys.iter().map(Member::enrollment));
     let all = Vec::from_iter(keys.iter().map(|key| scene.net.revoke(admin, key)));
     let tablet = under_repair(scene, &history);
     let carrier = scene.net.device(&scene.net.teams[8][4], &[&history[..], &all].concat());
-    for _ in 0..20 {
+    for _ in 0..calls {
         meet(&carrier, &tablet);
     }
     maintain(&tablet);
     assert_eq!(count_held(&tablet, &all[count - 1..]), 1);
     assert!(!scene.comes_to_trust(&tablet, &history, &keys[0]), "the oldest stay behind");
-    assert!(keys.iter().all(|key| !matches!(tablet.is_trusted(&key.key()), Ok(true))));
+    assert!(keys.iter().all(|key| !matches!(tablet.is_trusted(&key.key()), Ok(true))), "some stay behind");
     assert!(tablet.is_trusted(&scene.net.teams[5][3].key()).unwrap());
     meet(&carrier, &tablet);
     assert_eq!(count_held(&tablet, &all), count);
@@ -87,7 +87,9 @@ fn assert_no_yes_for_any_that_was_carried(scene: &Scene, count: usize) {
 
 #[test]
 fn one_under_repair_is_told_of_more_than_the_latest_in_some_meetings() {
-    [600, 3000].into_iter().for_each(|count| assert_no_yes_for_any_that_was_carried(&Scene::new(), count));
+    [600, 3000]
+        .into_iter()
+        .for_each(|count| assert_no_yes_for_any_that_was_carried(&Scene::new(), count, 20));
 }
 
 #[test]
@@ -95,7 +97,19 @@ fn one_under_repair_is_told_of_more_than_the_latest_in_some_meetings() {
 fn so_it_is_beyond_the_carriers_share_of_the_home() {
     let mut scene = Scene::new();
     scene.settings.caps.name_bytes = 4 << 10;
-    assert_no_yes_for_any_that_was_carried(&scene, 600);
+    assert_no_yes_for_any_that_was_carried(&scene, 600, 20);
+}
+
+#[test]
+fn control_one_call_tells_it_of_700() {
+    assert_no_yes_for_any_that_was_carried(&Scene::new(), 700, 1);
+}
+
+/// The carrier names them all, and the home has room for all their names.
+#[test]
+#[should_panic(expected = "stay behind")] // Known issue: bug 771.
+fn one_call_tells_it_of_1000() {
+    assert_no_yes_for_any_that_was_carried(&Scene::new(), 1000, 1);
 }
 
 #[test]

@@ -90,6 +90,18 @@ fn the_former_folder_is_left_as_it_is_and_the_hosts_files_stay_behind() {
     assert!(!home.path("b/home-addresses-of-the-team").exists());
 }
 
+/// Without the bar, a start that has lost the pointer would begin an empty copy there. Bug 6906.
+#[test]
+fn the_files_that_a_gap_has_left_on_a_full_disk_do_not_keep_the_bar_out() {
+    let net = Network::new();
+    let home = informed(&net, &[""]);
+    for marker in ["gap-unnamed".into(), format!("gap-peer-{}", net.root.key())] {
+        fs::write(home.path(DEFAULT).join(marker), "").unwrap();
+    }
+    drop(start(&net, &home, "a").unwrap());
+    assert!(home.path(DEFAULT).is_file());
+}
+
 #[test]
 fn an_old_store_does_not_start_while_its_second_copy_cannot_be_moved() {
     let net = Network::new();
