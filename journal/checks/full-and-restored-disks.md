@@ -13,7 +13,7 @@ Unless a test is named, the scenes ran before the gap kept its causes as empty f
 | [6902](../bugs/bug-6902-one-word-ends-two-refusals.md) | The cure for a lasting wait closed the gap too | yes | fixed |
 | [6903](../bugs/bug-6903-a-restored-store-forgets-removals.md) | A restored store allowed 12 of 12 removed members | no | open |
 | [6904](../bugs/bug-6904-no-file-for-the-gap.md) | With no free block or inode, a kill made it forget the gap | no | open |
-| [6905](../bugs/bug-6905-the-last-release-calls-a-phone-of-a-large-team.md) | The last release calls each meeting with some phones cut | yes | open |
+| [7102](../bugs/bug-7102-an-earlier-depot-resends-the-network.md) | The last release calls each meeting with some phones cut | yes | open |
 | [6906](../bugs/bug-6906-a-gaps-files-keep-the-bar-out.md) | The gap's empty files kept a move from ending | yes | fixed |
 
 ## What held
@@ -53,3 +53,5 @@ The others assert what they did, or pin behaviour that was meant to change. Thre
 - A thief's rosters on a **full** disk used to stop no other team. They now stop all, and revoking the thief does not end that.
 - The history checker lets any witness that had a tight disk or damage within a period be no witness for teams. It cannot tell whether that witness really had a gap. Likewise, any damage explains `facts_missed` without a peer.
 - The history checker, the strict check and the lab switch the ballast off, so that their disks get full. So only `test_full_phone.py` and the library's tests have faults beside a ballast, which is the default.
+
+The three tests of `test_provision_after_damage.py` lose a sector that no index names, so they now meet the gap. They demand its refusal, apply its cure, and then demand the same denial as before. This check made that change itself, so it has had no second reader.

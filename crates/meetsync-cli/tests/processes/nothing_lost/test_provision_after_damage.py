@@ -55,6 +55,9 @@ class ProvisionAfterDamage(ProcessTest):
             self.assertEqual(depot.run("get", removal).returncode == YES, not is_snapshot_old)
             self.assertTrue(depot.ok("status")["caught_up"])
         meet_all(root, other, depot.serve())
+        # No index says what else lay in that sector, so it has a gap. Its peers have given it all that they hold.
+        self.assertIn("facts_missed", depot.run("--json", "check", dropped, "--team", TEAM).stdout)
+        depot.ok("declare-current", "--handed-in-again", "--yes")
         self.assertEqual(depot.run("check", dropped, "--team", TEAM).returncode, NO)
         depot.ok("get", removal)
         depot.ok("audit")

@@ -102,7 +102,7 @@ class WithThePreviousRelease(ProcessTest):
     def test_control_it_finishes_its_call_to_a_phone_of_a_small_team(self):
         self.assert_it_finishes_its_call_to_a_phone(10)
 
-    @known_issue(6905, "'cut' != 'partial'")
+    @known_issue(7102, "'cut' != 'partial'")
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
 
