@@ -55,3 +55,9 @@ The others assert what they did, or pin behaviour that was meant to change. Thre
 - The history checker, the strict check and the lab switch the ballast off, so that their disks get full. So only `test_full_phone.py` and the library's tests have faults beside a ballast, which is the default.
 
 The three tests of `test_provision_after_damage.py` lose a sector that no index names, so they now meet the gap. They demand its refusal, apply its cure, and then demand the same denial as before. This check made that change itself, so it has had no second reader.
+
+Seed 84 of `--resuming` ended in the lasting wait of bug 3. That sponsor had 15 revoked keys, and the device's cap was 3 names, which is the case in which promise 10 allows an operator. The simulated operator now applies the refusal's cure if the sponsor has more revoked keys than the cap, and the seed passes. That rule has had no second reader either. It does not check that the subtree was full.
+
+## The issue's scripts
+
+Six scripts and the review's five scenes ran unchanged, and each reported a right result. They leave the ballast on, which hides the full disk in the script of bug 6000 and in `mixed`. The scenes above had it off.

@@ -272,12 +272,15 @@ impl Node {
                     && (self.has_small_home() || self.beyond_share.contains(key) || has_only_name(key))
             });
         }
-        let is_needed = !keys.is_empty() || self.observer.may_have_alarm;
+        let too_many = self.too_many_to_name();
+        let must_declare = self.observer.may_have_alarm || !too_many.is_empty();
+        keys.extend(too_many);
+        let is_needed = !keys.is_empty() || must_declare;
         if !keys.is_empty() {
             self.event("revocations handed in again", "");
             self.add(&self.env.registry.revocations_of(&keys))?;
         }
-        if self.observer.may_have_alarm {
+        if must_declare {
             self.event("declared handed in again", "");
             self.observer.gap.may_be_forgotten();
             self.record.declared_handed_in();
@@ -286,5 +289,14 @@ impl Node {
             }
         }
         Ok(is_needed)
+    }
+
+    /// The revoked keys of a sponsor below which it still waits, if they are more than it can name. Promise 10 allows an
+    /// operator for that wait, and for no other.
+    fn too_many_to_name(&self) -> BTreeSet<Key> {
+        let why = self.device.as_ref().and_then(|device| device.status().ok()?.partly_stale);
+        let Some(Staleness::FactAwaited { signer }) = why else { return BTreeSet::new() };
+        let keys = self.env.registry.revoked_keys_of(signer);
+        if keys.len() > self.settings.caps.named_keys { keys } else { BTreeSet::new() }
     }
 }

@@ -47,6 +47,14 @@ impl Registry {
         facts
     }
 
+    /// The keys that `sponsor` has enrolled, and that anyone has revoked.
+    pub fn revoked_keys_of(&self, sponsor: Key) -> BTreeSet<Key> {
+        let facts =
+            self.0.lock().values().filter(|fact| fact.author() == sponsor).cloned().collect::<Vec<_>>();
+        let enrolled = facts.iter().filter_map(|fact| Some(fact.as_enrollment()?.key)).collect();
+        self.revocations_of(&enrolled).iter().filter_map(Fact::revoked_key).collect()
+    }
+
     /// The fact that was signed with exactly these bytes.
     pub fn find(&self, bytes: &[u8]) -> Option<Fact> {
         self.ending_in(bytes).filter(|fact| fact.bytes() == bytes)
