@@ -46,5 +46,27 @@ After each case but the hubs', the next meeting ran to its end, and a further on
 | Both judges take a request for news as asking for a key | As strict. It replaces a probe, which the same names prompted and which was excused alike |
 | The simulator allows a lapse after a failed read in a meeting that has offered facts | Wider than the behaviour, since it cannot see which read failed. It excuses refusals only, and no answer |
 | The flood `huge-facts` left the known misses, and came back | The list and the saved floods are as in release 0.2.0. The other miss grew from 11 refusals to 16, within its old limit of 22 |
-| The scheduler's new test of shares asks for 494 of 1,000, where it first asked for 495 | The bound now follows from the head start, and is right |
+| The scheduler's new test of shares failed, and then asked for 494 of 1,000 in place of 495 | Its stated bound of 11 facts was wrong: the lead reaches 14, and 17 with ranks in bursts. It did not grow in 100,000 turns. The test now also runs 20,000 turns, and fails if the lead grows |
 | Seven tests lost their marks | Nothing else in them changed |
+| Heads: both judges excuse a missing roster whose list, version and chain the device holds | A loosening that the design orders. Such a roster falls with the one held, so it can change no answer |
+| Heads: a returning device's test no longer expects most teams to be refused | Ordered. It now checks that the backlog has not crossed, and that each roster answered is the witness's |
+
+## With the heads
+
+The cases with real processes were run again with the comparison of heads, before that was merged. The latest removal beside 2,500 others then took 0.88 to 1.04 s, and with 1,000 members 1.18 and 1.35 s. So it can just miss the target of 1 s. The other cases were about as before.
+
+## Simulator
+
+| build | seeds | modes | failed |
+| --- | --- | --- | --- |
+| `checked`, without heads | 150 from 7,200,000 | plain, `--wide-damage`, `--at-home`, `--partial`, `--resuming`, `--bulletins` | 7200041 |
+| the same | 60 from 7,201,000 | plain, `--at-home`, `--resuming`, `--bulletins` | 7201008 |
+| debug, with heads | 150 from 7,210,000, and 100 from 7,220,000 | all six, and `--behind` | 7210110, 7220024 |
+
+None shows a wrong verdict or roster. **All four still fail,** since no judge was changed.
+
+| seed | the judge says | what happened |
+| --- | --- | --- |
+| 7200041 `--bulletins` | An answer lapsed | A key above the device refused it without proof, which ends its answers by design (bug 496). `link/promises.rs` notes that only after `node.call` has asked its questions. With the note ahead of that call, the seed passes |
+| 7210110 and 7220024 `--behind` | It answers on heads from a full subtree | The witness had named that subtree as unlisted. The device was the leader and had just agreed on those rosters, and its `Agreed` comes next on the link. `checks/heads.rs` learns of an agreement only from that message. The contract's judge passes both |
+| 7201008 `--bulletins` | A wiped device answers before it has caught up | It lacked one fact of an unknown kind, in a subtree that its witness, with a smaller allowance, had called full. The contract's judge excuses only what is full at the device itself. The design's judge passes, and the answer, about its own key, was right. It was not settled whether the device or the judge should change |

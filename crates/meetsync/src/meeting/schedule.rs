@@ -586,16 +586,17 @@ mod tests {
     #[test]
     fn no_mix_of_ranks_enlarges_a_subtrees_share() {
         let mut queue = FairQueue::new(&[7; 32]);
-        (0..2000).for_each(|number| queue.push(Step::Rest, &[key(1)], (Rank::History, 'o', number)));
-        let mut served = String::new();
-        for number in 0..1000 {
+        (0..20_000).for_each(|number| queue.push(Step::Rest, &[key(1)], (Rank::History, 'o', number)));
+        let (mut lead, mut leads) = (0, Vec::new());
+        for number in 0..20_000 {
             let (rank, _) = ALL_RANKS[number as usize % RANKS];
             queue.push(Step::Rest, &[key(0), key(10 + number % 7)], (rank, 't', number));
-            served += &serve_ranked(&mut queue, 1, 1000);
+            lead += if serve_ranked(&mut queue, 1, 1000) == "t" { 1 } else { -1 };
+            leads.push(lead);
         }
-        // It is ahead by at most its head start, and one fact for each rank.
-        let ahead = HEAD_START_BYTES[0].div_ceil(1000) as usize + RANKS;
-        assert!(served.matches('o').count() >= (1000 - ahead) / 2, "{served}");
+        // Its head start and its overdrafts give it a lead of about a dozen facts, once.
+        assert!(leads[999] <= 12, "{}", leads[999]);
+        assert_eq!(leads.iter().max(), leads[..1000].iter().max(), "its lead grows");
     }
 
     #[test]
