@@ -58,6 +58,8 @@ The three tests of `test_provision_after_damage.py` lose a sector that no index 
 
 Seed 84 of `--resuming` ended in the lasting wait of bug 3. That sponsor had 15 revoked keys, and the device's cap was 3 names, which is the case in which promise 10 allows an operator. The simulated operator now applies the refusal's cure if the sponsor has more revoked keys than the cap, and the seed passes. That rule has had no second reader either. It does not check that the subtree was full.
 
+Seed 164 of `--at-home` ended in the same wait. A status names that wait last, and another reason hid it when the simulated operator looked. The operator now comes a second time, only to a device that shows that wait, and under the same condition.
+
 ## The issue's scripts
 
 Six scripts and the review's five scenes ran unchanged, and each reported a right result. They leave the ballast on, which hides the full disk in the script of bug 6000 and in `mixed`. The scenes above had it off.

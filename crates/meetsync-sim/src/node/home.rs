@@ -293,7 +293,7 @@ impl Node {
 
     /// The revoked keys of a sponsor below which it still waits, if they are more than it can name. Promise 10 allows an
     /// operator for that wait, and for no other.
-    fn too_many_to_name(&self) -> BTreeSet<Key> {
+    pub fn too_many_to_name(&self) -> BTreeSet<Key> {
         let why = self.device.as_ref().and_then(|device| device.status().ok()?.partly_stale);
         let Some(Staleness::FactAwaited { signer }) = why else { return BTreeSet::new() };
         let keys = self.env.registry.revoked_keys_of(signer);
