@@ -417,7 +417,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ended every meeting before the revocations had crossed | fixed by the home |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | limit A |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | open (wrong yes) |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | limit A |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
@@ -875,6 +875,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6606](bug-6606-the-console-misnames-what-happened.md) | The console misnames what has happened | fixed |
 | [6607](bug-6607-a-photographed-console-code.md) | A photograph of the console's code gives an admin's powers | fixed |
 | [6700](bug-6700-open-connections-outlive-a-revocation.md) | Open TLS and SSH connections outlived a revocation | fixed |
+| [6900](bug-6900-a-failed-import-passes-over-removals.md) | An import on a failing disk passed over the removals in the rest of the bundle | fixed |
+| [6901](bug-6901-an-old-copy-of-the-gap.md) | An old copy of the gap hid a later carrier | fixed |
+| [6902](bug-6902-one-word-ends-two-refusals.md) | The cure for a lasting wait also closed the gap | fixed |
+| [6903](bug-6903-a-restored-store-forgets-removals.md) | A restored or wiped store allows the members that it had seen removed | open (wrong yes) |
+| [6904](bug-6904-no-file-for-the-gap.md) | A disk on which no file can be made forgets the gap at a kill | open (wrong yes) |
+| [6906](bug-6906-a-gaps-files-keep-the-bar-out.md) | A gap's empty files kept the second folder's bar out | fixed |
+| [7000](bug-7000-a-hook-with-the-wrong-folder.md) | An SSH hook with the wrong folder let a login in, and never ended it | fixed |
 | [7100](bug-7100-an-upgraded-radio-sends-256-bytes.md) | An upgraded device could still send frames of 256 bytes | fixed |
 | [7101](bug-7101-a-sleep-during-a-try.md) | A sleep that began during a try was not noticed | fixed |
 | [7102](bug-7102-an-earlier-depot-resends-the-network.md) | A depot of the previous release sends a phone the network in every meeting | open (cost) |

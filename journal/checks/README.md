@@ -86,3 +86,14 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [failing-disks-check](failing-disks-check.md) | An independent check of the fixes for failing and full disks |
 | [handover-fixes-checked](handover-fixes-checked.md) | An independent check of the handover's fixes |
 | [a-snapshot-without-an-awaited-roster](a-snapshot-without-an-awaited-roster.md) | A snapshot from a device that awaits a roster adds no yes |
+| [check-of-what-crosses](check-of-what-crosses.md) | An independent check of the fixes for what crosses |
+| [limits-that-are-no-bugs](limits-that-are-no-bugs.md) | Admitted limits that turned out to be no bugs |
+
+## Ending the wrong answers of 0.2.0
+
+| entry | its subject |
+| --- | --- |
+| [full-and-restored-disks](full-and-restored-disks.md) | The gap, the ballast and the folders, on real daemons |
+| [check-of-the-overtaking](check-of-the-overtaking.md) | The overtaking of backlogs, and fresh seeds |
+| [news-and-large-teams-checked](news-and-large-teams-checked.md) | Waking, radios, vouchers, format 16 and large teams |
+| [check-of-the-console-and-open-connections](check-of-the-console-and-open-connections.md) | The console, open connections and the tools |

@@ -128,3 +128,16 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | --- | --- |
 | [narrower-excuses](narrower-excuses.md) | Narrower excuses |
 | [news-within-a-bound](news-within-a-bound.md) | News crosses within a bound |
+
+## Ending the wrong answers of 0.2.0
+
+| entry | its subject |
+| --- | --- |
+| [the-gap](the-gap.md) | What a device cannot name stops its answers about teams |
+| [ballast](ballast.md) | A device holds a week of room for itself |
+| [small-fixes-for-the-folders](small-fixes-for-the-folders.md) | Small fixes for restores and lost folders, in place of a new record |
+| [news-overtakes](news-overtakes.md) | News overtakes a backlog in one queue, shared down the tree |
+| [vouchers](vouchers.md) | A bulletin vouches for a crowded team's members |
+| [format-16](format-16.md) | Two bits that let a revocation travel after a wipe |
+| [console-pairing](console-pairing.md) | A phone is paired with the console by six digits |
+| [one-queue-for-the-tests](one-queue-for-the-tests.md) | All builds, checks and tests run from one queue |

@@ -25,7 +25,7 @@ def report(result: Result) -> None:
     print(f"{'ok    ' if result.has_passed else 'FAILED'} {result.seconds:6.1f} s  {result.job.name}")
     # A job that runs many tests counts them itself. What a single test prints matters only if it fails or is skipped.
     is_single_test = "--exact" in result.job.command
-    is_worth_reading = "... skipped" in result.output if is_single_test else result.job.kind != Kind.PREPARATION
+    is_worth_reading = "... skipped" in result.output if is_single_test else result.job.kind in (Kind.REAL_TIME, Kind.COMPUTATION)
     if result.output and (is_worth_reading or not result.has_passed):
         print(result.output.rstrip())
     sys.stdout.flush()

@@ -23,7 +23,7 @@ BUILD, HAS_PROGRAM, INSTALL, BINDINGS, PREVIOUS = "build", "the program runs", "
 
 def all_jobs() -> Iterator[Job]:
     build = "cargo test --workspace --locked --no-run --message-format json-render-diagnostics"
-    yield Job(BUILD, build.split(), Kind.PREPARATION, adds=jobs_for_artifact)
+    yield Job(BUILD, build.split(), Kind.MAIN_BUILD, adds=jobs_for_artifact)
     # A missing tool fails only the jobs that need it, and each of those names it.
     yield Job(INSTALL, ["sh", "-c", f"scripts/require {TOOLS} || true"], Kind.PREPARATION)
     yield Job(PREVIOUS, ["scripts/build-previous-release"], Kind.PREPARATION)

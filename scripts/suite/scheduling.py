@@ -17,8 +17,10 @@ class Kind(enum.Enum):
 
     # A test of real processes. It has real deadlines and mostly waits, so it gets a core whenever it wants one.
     REAL_TIME = 0
-    # A build or an installation that other jobs wait for.
-    PREPARATION = 5
+    # The build that nearly all tests wait for.
+    MAIN_BUILD = 1
+    # Another build or an installation that some jobs wait for.
+    PREPARATION = 8
     # A test on a virtual clock, or a check of the sources. It takes the cores that are left.
     COMPUTATION = 12
 
@@ -51,7 +53,12 @@ class Result:
 class Queue:
     def __init__(self, usual_seconds: dict[str, float], report: Callable[[Result], None]) -> None:
         cores = os.cpu_count() or 1
-        self.places = {Kind.REAL_TIME: max(4, cores * 3 // 4), Kind.PREPARATION: max(2, cores // 2), Kind.COMPUTATION: cores}
+        self.places = {
+            Kind.REAL_TIME: max(4, cores * 3 // 4),
+            Kind.MAIN_BUILD: 1,
+            Kind.PREPARATION: max(2, cores // 2),
+            Kind.COMPUTATION: cores,
+        }
         self.usual_seconds, self.report = usual_seconds, report
         self.waiting: list[Job] = []
         self.results: dict[str, Result] = {}
