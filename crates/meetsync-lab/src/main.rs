@@ -61,6 +61,9 @@ enum Command {
         /// How many
         #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=300))]
         count: u16,
+        /// Open weak links instead
+        #[arg(long)]
+        weak: bool,
     },
     /// Run a benchmark, and print its table. Those against other projects need `--features rivals`
     #[cfg(target_os = "linux")]
@@ -123,10 +126,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             let options = paths.options(out, Playback::AS_WRITTEN)?;
             Ok(conclude(&demo::run(&options)?, &options.out))
         }
-        Command::Link { peer, count } => {
+        Command::Link { peer, count, weak } => {
             link::lend(
                 peer,
-                Shape::STANDARD,
+                if weak { Shape::WEAK } else { Shape::STANDARD },
                 Duration::from_secs(3),
                 count.into(),
                 |addresses| println!("{}", json!(addresses)),

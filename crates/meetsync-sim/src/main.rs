@@ -42,6 +42,9 @@ struct Options {
     /// As --at-home, on phones: their second disks are never restored, and kills and boots aim at the note at rest.
     #[arg(long, conflicts_with_all = ["wide_damage", "at_home", "bulletins"])]
     resuming: bool,
+    /// Add backlogs of rosters, and meetings that carry little but their heads.
+    #[arg(long, conflicts_with_all = ["wide_damage", "at_home", "bulletins", "resuming"])]
+    behind: bool,
     /// Run another fleet, with new and partial devices, and hold every answer against the whole set.
     #[arg(long, conflicts_with_all = ["wide_damage", "at_home"])]
     partial: bool,
@@ -81,6 +84,7 @@ fn run_seeds(options: &Options) -> ExitCode {
     let trace = options.seed.is_some();
     let (damage, flag) = match options {
         Options { resuming: true, .. } => (Damage::Resuming, " --resuming"),
+        Options { behind: true, .. } => (Damage::Behind, " --behind"),
         Options { partial: true, .. } => (Damage::AsDrawn, " --partial"),
         Options { at_home: true, .. } => (Damage::AtHome, " --at-home"),
         Options { wide_damage: true, .. } => (Damage::Widened, " --wide-damage"),

@@ -124,6 +124,22 @@ pub struct Caps {
     /// A meeting that leaves more subtrees than this unsettled is reported as cut, not as partial.
     pub unsettled_named: usize,
 
+    // Heads.
+    /// With more items to move than a short meeting can carry, the two sides compare their heads first.
+    pub heads_from: u64,
+    /// They wait for the members and the own teams only until so many bytes of facts have crossed, since a thief can make
+    /// those endless.
+    pub ahead_of_heads_bytes: u64,
+    /// How many heads and admins are read for a list of heads. They are shared down the tree, and a subtree that needs more
+    /// is not listed. Answers about its teams then wait for the search.
+    pub listed_heads: usize,
+    /// How many such subtrees are named. With more, the busiest is named as a whole.
+    pub unlisted_subtrees: usize,
+    /// How many heads are compared by one fingerprint, and listed in one message.
+    pub heads_per_page: usize,
+    /// How many teams an agreement names whose heads have not arrived. With more, the pages with the most do not count.
+    pub lacking_heads: usize,
+
     // Moving facts.
     /// How many facts wait to be sent. Further requests are not served, and the peer asks again.
     pub queued_facts: usize,
@@ -243,6 +259,12 @@ impl Default for Caps {
             probes_per_subtree: 2048,
             probes_per_meeting: 4096,
             unsettled_named: 16,
+            heads_from: 4096,
+            ahead_of_heads_bytes: 128_000,
+            listed_heads: 32_768,
+            unlisted_subtrees: 32,
+            heads_per_page: 128,
+            lacking_heads: 256,
             queued_facts: 8192,
             queued_bytes: 6 << 20,
             remembered_items: 7168,

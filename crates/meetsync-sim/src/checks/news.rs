@@ -55,6 +55,7 @@ pub struct Contact {
     /// The smaller of the two sides' caps on the subtrees that they leave out.
     pub most_left_out: usize,
     pub warnings: RefCell<super::Warnings>,
+    pub compared: RefCell<super::Compared>,
     /// How often the device had been looked at by then.
     pub calls: u64,
 }

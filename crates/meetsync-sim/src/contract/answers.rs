@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Scope};
+use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Answer, Standing};
 use meetsync_testkit::Model;
 
@@ -11,6 +11,7 @@ use super::fullness::Level;
 use super::meeting::Met;
 use super::{Difference, Kept, Lacked, Limit, Record, differences, live_chains, promise};
 use crate::question::{Question, Reply};
+use crate::world::repeats_held;
 
 impl Record {
     /// It was asked at `time`. A slow disk may have made the reply come later.
@@ -111,13 +112,16 @@ impl Record {
         self.check_nothing_held_back(team)?;
         let lowest = self.held.roster(team).map_or(0, |(version, _)| version);
         let Some(first) = witnesses.first() else { return Ok(()) };
+        self.check_signers(team, witnesses)?;
         for fact in first.peer_held.valid.values() {
             let decides = fact.as_roster().is_some_and(|it| it.team == *team && it.version >= lowest);
             if decides && !self.held.holds(fact) {
                 let chain = first.peer_held.chain(fact).collect_vec();
                 let lacked_it =
                     |met: &Met| !met.peer_held.holds(fact) || !met.peer_holds.borrow().none_revoked(&chain);
-                let is_borne_out = !self.held.none_revoked(&chain) || self.has_word(witnesses, lacked_it);
+                let is_borne_out = !self.held.none_revoked(&chain)
+                    || repeats_held(&self.held, fact, &chain)
+                    || self.has_word(witnesses, lacked_it);
                 promise!(
                     self,
                     NoWrongRoster,
@@ -126,6 +130,23 @@ impl Record {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// The roster in force has a signer of whose fall its witnesses did not all know.
+    fn check_signers(&self, team: &Scope, witnesses: &[&Met]) -> Kept {
+        let Some((version, _)) = self.held.roster(team) else { return Ok(()) };
+        let is_in_force =
+            |fact: &&Fact| fact.as_roster().is_some_and(|it| it.team == *team && it.version == version);
+        let is_clear = |key: Key| self.has_word(witnesses, |met| !met.peer_held.revoked.contains(&key));
+        let is_borne_out =
+            self.held.live().filter(is_in_force).any(|fact| self.held.chain(fact).all(is_clear));
+        promise!(
+            self,
+            NoWitnessKnewBetter,
+            is_borne_out,
+            "has a roster in force for {team} whose signer's fall its witnesses knew of"
+        );
         Ok(())
     }
 

@@ -108,6 +108,12 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             copied_per_commit in 1..=4,
             note_bytes in 200..=1000,
             unstored_rosters in 1..=4,
+            heads_from in 1..=4,
+            ahead_of_heads_bytes in 1..=2000,
+            listed_heads in 4..=32,
+            unlisted_subtrees in 1..=4,
+            heads_per_page in 1..=4,
+            lacking_heads in 1..=4,
         }
     }
 }

@@ -95,6 +95,11 @@ impl Fleet {
     fn sign_on_device(&mut self) -> Checked {
         let (team, key) = (self.any_team(), self.any_key());
         let (index, revokes) = (self.running()?, one_in(&mut self.rng, 4));
+        self.sign_on(index, team, key, revokes)
+    }
+
+    /// A roster that lists `key`, unless it `revokes` that key.
+    pub(super) fn sign_on(&mut self, index: usize, team: Scope, key: Key, revokes: bool) -> Checked {
         let (node, asked_at) = (&mut self.nodes[index], self.env.time.now());
         node.offer(revokes.then_some(key));
         node.record.asked_to_sign(if revokes {
@@ -181,7 +186,7 @@ impl Fleet {
         let node = self.any_node();
         match damage {
             _ if needs_backup => node.back_up(),
-            Damage::AsDrawn | Damage::WithBulletins => node.corrupt(corruption),
+            Damage::AsDrawn | Damage::WithBulletins | Damage::Behind => node.corrupt(corruption),
             Damage::Widened | Damage::AtHome | Damage::Resuming => {
                 node.corrupt(corruption.widened(node.observer.calls))
             }
@@ -222,6 +227,10 @@ impl Fleet {
     /// From a second to hours, in the middle of whatever meetings are open.
     fn sleep(&mut self) -> Checked {
         let time = Duration::from_secs(up_to_bits(&mut self.rng, 15) as u64);
+        self.sleep_for(time)
+    }
+
+    pub(super) fn sleep_for(&mut self, time: Duration) -> Checked {
         self.env.recorder.event("sleep", format_args!("{time:?}"));
         self.env.time.advance(time);
         self.links.iter_mut().for_each(|link| link.sleep(time));

@@ -98,6 +98,9 @@ impl Link {
         let peer = self.contact(index).peer;
         self.contact(index).warnings.borrow_mut().hear(peer, message);
         self.encounter.warnings(index).hear(peer, message);
+        for end in [0, 1] {
+            self.contact(end).compared.borrow_mut().note(message, end == index);
+        }
         let held = [1 - index, index].map(|end| nodes[self.ends[end].node].observer.model.clone());
         let end = &mut self.ends[index];
         if let Message::LeftOut(Omission::Changed, subtrees) = message {

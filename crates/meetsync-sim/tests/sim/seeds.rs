@@ -124,6 +124,19 @@ fn nor_in_100_seeds_with_bulletins() {
 }
 
 #[test]
+fn nor_in_100_seeds_of_devices_that_are_behind() {
+    let runs: Vec<_> = (1..100).into_par_iter().map(|seed| run_with(seed, Damage::Behind, false)).collect();
+    for (seed, run) in (1..).zip(&runs) {
+        assert_eq!(
+            run.verdict,
+            Ok(()),
+            "replay it with: cargo run -p meetsync-sim -- --seed {seed} --behind"
+        );
+    }
+    assert!(runs.iter().filter(|run| run.counts.contains_key("answered on heads")).count() >= 10);
+}
+
+#[test]
 fn a_refusal_about_a_team_with_many_conflicts_has_a_cause() {
     assert_eq!(run_with(58, Damage::WithBulletins, false).verdict, Ok(()));
 }

@@ -155,6 +155,7 @@ impl Agreement {
         old.witness == self.witness
             && (self.is_whole() || !old.is_whole())
             && old.spans.iter().all(|span| self.spans.gaps(span).next().is_none())
+            && (old.meeting == self.meeting || self.is_exhaustive || self.heads.includes(&old.heads))
             && old.shown.iter().all(|part| self.shown.gaps(part).next().is_none())
     }
 
@@ -227,6 +228,7 @@ mod tests {
             only_unvouched: Vec::new(),
             full_at_witness: Vec::new(),
             lacked_by_witness: Vec::new(),
+            heads: Default::default(),
             has_orphans: false,
             has_all_of_witness: false,
         }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::gaps::Subject;
+use super::heads::RestsOn;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::meeting::Agreement;
@@ -46,8 +47,13 @@ impl AnswerContext<'_> {
                 let roster = trust.apparent_roster(team)?;
                 let grants =
                     roster.as_ref().map(|roster| trust.grants_letting_in(key, roster)).transpose()?;
-                let of_team = self.support_for_roster(team, roster.as_ref())?;
                 let grants = grants.unwrap_or_default();
+                // A listed member may have enrolled a subkey again, somewhere in the backlog that heads leave behind.
+                let rests_on = match grants.is_empty() && trust.member_grant(key)?.is_none() {
+                    true => RestsOn::AgreedRosters,
+                    false => RestsOn::AgreedRostersOrHeads,
+                };
+                let of_team = self.support_for_roster(team, roster.as_ref(), rests_on)?;
                 match self.support_for_any_grant(&grants)? {
                     Some(of_key) => (grants, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
                     None => (grants, self.with_no_subkey_of_members(key, roster.as_ref(), of_team)?),
@@ -71,13 +77,13 @@ impl AnswerContext<'_> {
             Some(support) => self.dated(self.answer(true, support)?, &grants),
             // With this version, the basis has the slots of all the team's admins and almost none of its
             // rosters.
-            None => self.answer(false, self.support_for_team(team, u64::MAX)?),
+            None => self.answer(false, self.support_for_team(team, u64::MAX, RestsOn::AgreedRostersOrHeads)?),
         }
     }
 
     pub fn roster(&self, team: &Scope) -> Result<Answer<Option<InForce>>, NoAnswer> {
         let roster = self.trust.apparent_roster(team)?;
-        let support = self.support_for_roster(team, roster.as_ref())?;
+        let support = self.support_for_roster(team, roster.as_ref(), RestsOn::AgreedRostersOrHeads)?;
         self.answer(roster, support)
     }
 
@@ -118,7 +124,7 @@ impl AnswerContext<'_> {
             .or(view.keep().map(|_| Staleness::NotKept)))
     }
 
-    /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from its highest version up.
+    /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from the one in force up.
     pub fn require(&self, grant: &Grant, team: Option<&Scope>) -> Result<(), NoAnswer> {
         // An admin acts on more than that: on who is below it, and on the rosters before the one in force.
         if self.is_only_briefed && grant.role == Role::Admin {
@@ -126,11 +132,11 @@ impl AnswerContext<'_> {
         }
         self.support_for_grant(grant)?.map_err(NoAnswer::Stale)?;
         if let Some(team) = team {
-            let support = self.support_for_team(team, self.trust.highest_version(team)?.unwrap_or(0))?;
-            // An edit signs the list in force again, and would outlast that list's signer.
+            // An edit signs the list in force again, also above a conflict. It is worked out from earlier edits too, which
+            // heads leave behind.
             let in_force = self.trust.apparent_roster(team)?;
-            let support = self.with_signers_shown(team, in_force.as_ref(), support)?;
-            self.with_signers_unrevoked(team, in_force.as_ref(), support)?.map_err(NoAnswer::Stale)?;
+            self.support_for_roster(team, in_force.as_ref(), RestsOn::AgreedRosters)?
+                .map_err(NoAnswer::Stale)?;
         }
         Ok(())
     }

@@ -2,8 +2,8 @@
 //! lately compared those facts with a witness.
 //!
 //! 1. `condition`: some reasons refuse every question. Only a device with none gets an [`AnswerContext`].
-//! 2. `support`: finds the `agreements` that one answer would rest on. `late_enrollments` and `second_word` take away those
-//!    whose witness cannot speak for it.
+//! 2. `support`: finds the `agreements` that one answer would rest on, and `heads` adds those that stand in for a team's
+//!    rosters. `late_enrollments` and `second_word` take away those whose witness cannot speak for it.
 //! 3. `answers`: **every yes, in every interface, comes from its function `answer`,** which needs such support.
 //! 4. `news`: adds the date of the bulletin that clears the key, and refuses if that is older than was demanded.
 //!
@@ -14,6 +14,7 @@ mod answers;
 mod called_revoked;
 mod condition;
 mod gaps;
+mod heads;
 mod late_enrollments;
 mod news;
 mod second_word;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::gaps::Subject;
+use super::heads::RestsOn;
 use super::{AnswerContext, CalledRevoked, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::ingest::Awaited;
@@ -90,7 +91,11 @@ impl AnswerContext<'_> {
         let named = self.agreements.iter().flat_map(|it| &it.lacked_by_witness).map(|it| &it.1);
         for team in named.filter(is_lacked).unique() {
             if self.answers_for(team)
-                && let Err(why) = self.support_for_roster(team, self.trust.apparent_roster(team)?.as_ref())?
+                && let Err(why) = self.support_for_roster(
+                    team,
+                    self.trust.apparent_roster(team)?.as_ref(),
+                    RestsOn::AgreedRostersOrHeads,
+                )?
             {
                 return Ok(Some(why));
             }
@@ -102,8 +107,9 @@ impl AnswerContext<'_> {
         &self,
         team: &Scope,
         in_force: Option<&InForce>,
+        rests_on: RestsOn,
     ) -> Result<Support, NoAnswer> {
-        let support = self.support_for_team(team, in_force.map_or(0, |roster| roster.version))?;
+        let support = self.support_for_team(team, in_force.map_or(0, |roster| roster.version), rests_on)?;
         self.with_signers_unrevoked(team, in_force, self.with_signers_shown(team, in_force, support)?)
     }
 
@@ -210,7 +216,12 @@ impl AnswerContext<'_> {
         Ok(support)
     }
 
-    pub(super) fn support_for_team(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+    pub(super) fn support_for_team(
+        &self,
+        team: &Scope,
+        lowest: u64,
+        rests_on: RestsOn,
+    ) -> Result<Support, NoAnswer> {
         if !self.answers_for(team) {
             return Ok(Err(Staleness::NotKept));
         }
@@ -224,7 +235,13 @@ impl AnswerContext<'_> {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
         self.support_for_all_of(Subject::Team(team, lowest), |may_count| {
-            self.support_for_versions(team, lowest, &|it| it.speaks_for(team) && may_count(it))
+            let has_say = |it: &Agreement| it.speaks_for(team) && may_count(it);
+            match self.support_for_versions(team, lowest, &has_say)? {
+                Err(why) if rests_on == RestsOn::AgreedRostersOrHeads => {
+                    Ok(self.support_by_heads(team, lowest, &has_say)?.ok_or(why))
+                }
+                support => Ok(support),
+            }
         })
     }
 

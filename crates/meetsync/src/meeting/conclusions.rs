@@ -40,7 +40,11 @@ impl Conclusions {
         let may_lack_orphans = exchange.may_lack_orphans();
         let speaks_for_all = exchange.has_every_revocation_of_peer();
         let has_orphans = exchange.has_peers_orphans();
-        let changes = 16 * (progress.changes + exchange.shown().changes + u64::from(speaks_for_all))
+        let changes = 16
+            * (progress.changes
+                + exchange.shown().changes
+                + exchange.heads().changes()
+                + u64::from(speaks_for_all))
             + 8 * u64::from(has_orphans)
             + 4 * u64::from(owes_facts)
             + 2 * u64::from(may_lack_orphans)
@@ -82,6 +86,7 @@ impl Conclusions {
                     exchange.full_at_peer()
                 },
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
+                heads: exchange.heads().covered(host, &exchange.full_at_peer()),
                 witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(host),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },

@@ -278,6 +278,12 @@ fn roster_prefix(signer: &Subtree, team: &Scope, version: u64) -> Address {
     address
 }
 
+/// The shortest prefix of `after` that is above all that begins with `before`.
+pub(crate) fn shortest_above(before: &[u8], after: &[u8]) -> Address {
+    let shared = before.iter().zip(after).take_while(|(a, b)| a == b).count();
+    after[..after.len().min(shared + 1)].to_vec()
+}
+
 pub(super) fn starting_with(prefix: Address) -> Span {
     let end = successor(&prefix);
     prefix..end

@@ -18,6 +18,8 @@ pub enum Topic<'a> {
     /// Its enrollments and its revocation.
     Key(&'a Key),
     Rosters(&'a Scope),
+    /// The rosters and the enrollments of admins that it has signed.
+    SignedBy(&'a Key),
     /// The revocation of any root or admin.
     RevokedAdmins,
     /// The enrollment of any admin.
@@ -43,6 +45,7 @@ impl LastChanges {
     fn slot(&self, topic: Topic) -> &AtomicU64 {
         &self.0[match topic {
             Topic::Key(key) => usize::from(u16::from_le_bytes([key.0[0], key.0[1]])) % SLOTS,
+            Topic::SignedBy(key) => usize::from(u16::from_le_bytes([key.0[2], key.0[3]])) % SLOTS,
             Topic::Rosters(team) => {
                 BuildHasherDefault::<DefaultHasher>::new().hash_one(team) as usize % SLOTS
             }

@@ -12,6 +12,7 @@ use quick_cache::sync::Cache;
 
 use super::InForce;
 use super::bulletins::NewestBulletins;
+use super::heads::ReadAdmins;
 use super::kept::KeptMemos;
 use crate::fact::Scope;
 use crate::store::{Generation, Position, View};
@@ -41,6 +42,7 @@ pub struct Memos {
     pub(super) in_force: Cache<Scope, CachedRoster, ByMembers>,
     pub rosters: Cache<Scope, Box<Search>>,
     pub(super) kept: KeptMemos,
+    pub(super) heads: Mutex<Arc<ReadAdmins>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
     /// The same for the unsettled conflicts.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
@@ -53,6 +55,7 @@ impl Default for Memos {
             in_force: Cache::with_weighter(1, IN_FORCE_BYTES, ByMembers),
             rosters: Cache::new(MAX_TEAMS),
             kept: KeptMemos::default(),
+            heads: Mutex::default(),
             conflict_free: Mutex::default(),
             undisputed: Mutex::default(),
         }
@@ -62,6 +65,7 @@ impl Default for Memos {
 impl Memos {
     pub fn release_memory(&self) {
         self.in_force.clear();
+        *self.heads.lock() = Arc::default();
     }
 }
 

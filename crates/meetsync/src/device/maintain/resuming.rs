@@ -125,14 +125,16 @@ impl Device {
         let context = self.answer_context()?;
         let mut best = Vec::from_iter(context.agreements.iter().map(|agreement| &**agreement));
         best.sort_by_key(|agreement| (!agreement.is_whole(), !agreement.is_exhaustive));
-        let (mut noted, mut room) = (Vec::new(), self.0.settings.caps.note_bytes);
+        let (mut noted, mut room) = (Vec::<Agreement>::new(), self.0.settings.caps.note_bytes);
         // It has two spans for each kept subtree, and may not fit even when nothing was left out.
         if let Some(first) = best.first().filter(|_| self.store().keep().is_some()) {
             room = room.max(packed(first).len());
         }
         for agreement in best {
-            if let Some(left) = room.checked_sub(packed(agreement).len())
-                && context.is_valid(agreement)?
+            let reduced = (packed(agreement).len() > room).then(|| agreement.reduced_to_heads()).flatten();
+            let agreement = reduced.unwrap_or_else(|| agreement.clone());
+            if let Some(left) = room.checked_sub(packed(&agreement).len())
+                && context.is_valid(&agreement)?
                 && !self.0.ledger.has_declined_with_room_since(agreement.as_of)
             {
                 room = left;
@@ -144,20 +146,23 @@ impl Device {
         for latest in context.agreements.iter().unique_by(|it| &it.witness) {
             let full_at_witness = Vec::from_iter(latest.full_below_witness().cloned());
             if !full_at_witness.is_empty()
-                && !noted.iter().any(|it| std::ptr::eq(*it, &**latest))
+                && !noted
+                    .iter()
+                    .any(|it| it.meeting == latest.meeting && it.full_at_witness == latest.full_at_witness)
                 && context.is_valid(latest)?
             {
-                let (spans, shown) = Default::default();
+                let (spans, shown, heads) = Default::default();
                 warnings.push(Agreement {
                     spans,
                     shown,
+                    heads,
                     is_exhaustive: false,
                     full_at_witness,
                     ..(**latest).clone()
                 });
             }
         }
-        noted.extend(&warnings);
+        noted.extend(warnings);
         let mut called_revoked = Vec::new();
         for called @ (key, at) in context.called_revoked.iter() {
             if noted.iter().any(|it| it.as_of <= *at) && key.live_key(&context.trust)?.is_some() {

@@ -22,6 +22,7 @@ use super::frames::{ECHO_BYTES, Opening, SEALED_BYTES};
 use super::{crowds, hearsay};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
+use crate::meeting::heads;
 use crate::meeting::leftovers::{left_behind, mark_search};
 use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
@@ -486,6 +487,7 @@ impl Channel {
                         news::NUMBER,
                         NO_ROOM,
                         LACKS,
+                        heads::NUMBER,
                     ]
                     .contains(number)
             };

@@ -23,7 +23,7 @@ pub struct Lookahead {
     /// In both directions.
     throughput: Throughput,
     began: Option<Duration>,
-    is_lopsided: bool,
+    pub is_lopsided: bool,
     has_guessed_wrong: bool,
 }
 

@@ -25,6 +25,7 @@ use itertools::Itertools;
 pub use leader::CutSearches;
 use leader::Leader;
 
+use super::heads::Heads;
 use super::limits::{BACKLOG_BYTES, MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
@@ -60,6 +61,7 @@ pub struct ExchangeContext<'a> {
     /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
     /// questions are answered.
     pub has_revocations_to_send: bool,
+    pub heads: &'a Heads,
 }
 
 /// What the reconciler wants done, in order.
@@ -162,6 +164,10 @@ impl Reconciler {
     pub fn is_in_backlog(&self, bytes: u64) -> bool {
         let Self::Leader(leader) = self else { return bytes > BACKLOG_BYTES };
         (leader.has_backlog || bytes > BACKLOG_BYTES) && !leader.is_searching_for_revocations()
+    }
+
+    pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
+        matches!(self, Self::Leader(leader) if leader.are_heads_due(host, progress, moved_bytes))
     }
 
     /// The follower waits for the leader to hang up, unless they had the same items from the start.

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use super::ExchangeContext;
 use crate::meeting::Result;
+use crate::meeting::progress::MeetingProgress;
 use crate::store::Position;
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::Trust;
@@ -34,7 +35,7 @@ impl OwnTeams {
     /// highest roster has come, the versions below it no longer matter.
     pub fn new_spans(&mut self, context: &ExchangeContext) -> Result<Vec<Span>> {
         let trust = context.host.ledger.trust()?;
-        let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || context.progress.covers(span));
+        let is_settled = self.is_settled(context.progress);
         if self.as_of.is_none_or(|end| end != trust.view().end() && !is_settled) && !self.within.is_empty() {
             self.as_of = Some(trust.view().end());
             self.needed.clear();
@@ -50,6 +51,11 @@ impl OwnTeams {
             return self.subkeys_for_newcomer(context, &trust);
         }
         Ok(spans)
+    }
+
+    /// Whether all is agreed that answers about their admins and devices need.
+    pub fn is_settled(&self, progress: &MeetingProgress) -> bool {
+        self.needed.iter().all(|span| is_of_subkeys(span) || progress.covers(span))
     }
 
     /// A new device answers for its team's subkeys as soon as it has them, so they do not wait for the other teams'.

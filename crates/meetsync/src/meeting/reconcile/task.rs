@@ -75,6 +75,11 @@ impl Task {
         self.is_urgent() && !self.is_probed && self.step == Step::Rest && self.level <= URGENT_LEVELS
     }
 
+    /// Whether it is about the other teams' subkeys and rosters, and would take some time on the link.
+    pub fn is_history(&self) -> bool {
+        self.step == Step::Rest && self.tier() > Tier::Members && (self.size.is_large || !self.is_small())
+    }
+
     pub fn must_divide(&self) -> bool {
         self.failures >= Self::FAILURES_TO_DIVIDE
     }

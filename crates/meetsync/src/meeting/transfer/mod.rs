@@ -30,9 +30,7 @@ use std::hash::Hash;
 
 pub use attempt::ItemRef;
 pub use inbox::Inbox;
-#[allow(unused_imports, reason = "for the comparison of heads")]
-pub use outbox::Head;
-pub use outbox::{Named, Outbox};
+pub use outbox::{Head, Named, Outbox};
 pub use packing::{Member, Members, Packed, Packer, Prefix, Revoker, Style, prefix};
 pub use pipeline::{Job, Pipeline};
 pub use unpacking::{Groups, Unpacker};

@@ -53,6 +53,8 @@ pub struct NamingContext<'a> {
     /// The backlog is more than a short meeting can carry, so names that the peer does not ask for are worth their bytes.
     pub is_large: bool,
     pub queued_news: usize,
+    /// Heads have most of the link, so the sources of what was held before gain no speed from the peer's requests.
+    pub have_heads_priority: bool,
 }
 
 #[derive(Default)]
@@ -204,7 +206,9 @@ impl Source {
             (true, ..) | (.., Of::Unmarked(_)) => context.moved_bytes,
             _ => context.moved_bytes.min(NAMES_IN_VAIN * BYTES_FOR_NAME),
         };
-        let earned = if is_paused { 0 } else { NAMES_FOR_ASKED * self.asked + paying / BYTES_FOR_NAME };
+        let yields = context.have_heads_priority && !self.is_fresh;
+        let for_asked = if yields { 0 } else { NAMES_FOR_ASKED * self.asked };
+        let earned = if is_paused { 0 } else { for_asked + paying / BYTES_FOR_NAME };
         // What has been saved up is not spent in a burst.
         let at_once = self.first.max(BYTES_FOR_PAGE / BYTES_FOR_NAME) + NAMES_FOR_ASKED * self.just_asked;
         (self.first + earned).saturating_sub(self.named).min(at_once).min(NAMES_AT_ONCE as u64) as usize

@@ -295,7 +295,7 @@ impl View {
             }
             let stride = branches.len().div_ceil(most).max(1);
             let between = branches.array_windows().skip(stride - 1).step_by(stride);
-            cuts.extend(between.map(|[before, after]| shortest_above(before, after)));
+            cuts.extend(between.map(|[before, after]| address::shortest_above(before, after)));
             cuts.extend([part.start, successor(&prefix), prefix]);
         }
         Ok(cuts.into_iter().filter(|cut| span.start < *cut && *cut < span.end).sorted().dedup().collect())
@@ -330,10 +330,4 @@ impl View {
         }
         Ok(branches)
     }
-}
-
-/// The shortest prefix of `after` that is above all that begins with `before`.
-fn shortest_above(before: &[u8], after: &[u8]) -> Address {
-    let shared = before.iter().zip(after).take_while(|(a, b)| a == b).count();
-    after[..after.len().min(shared + 1)].to_vec()
 }

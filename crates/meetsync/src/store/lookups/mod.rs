@@ -8,6 +8,7 @@ pub(super) mod by_scope;
 pub(super) mod by_team;
 pub(super) mod collisions;
 pub(super) mod cut_off;
+pub(super) mod heads;
 pub(super) mod large_subtrees;
 pub(super) mod latest_decisions;
 pub(super) mod latest_items;

@@ -7,7 +7,7 @@ use meetsync::fact::{Key, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error, Outcome, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{TEAMS, give, settings};
+use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{Member, Network};
 
 use crate::junk::{SHAPES, enrollments, revocations, rosters};
@@ -43,7 +43,8 @@ fn a_returning_device_answers_for_both_teams_and_all_members_after_one_meeting()
         let (own, peers) = (&net.teams[21], &net.teams[20]);
         let subkey = net.enroll(&own[1], Role::Subkey);
         [&ahead, &behind].into_iter().for_each(|device| give(device, &[subkey.enrollment()]));
-        give(&ahead, &net.filler(20_000));
+        let backlog = net.filler(20_000);
+        give(&ahead, &backlog);
         give(&ahead, &rosters(&net, &own[0], 2000));
         give(&ahead, &[net.roster(&own[0], 1 << 50, &own[..4]), net.revoke(&own[1], &subkey)]);
         let [dialer, listener] = order([&ahead, &behind]);
@@ -52,7 +53,11 @@ fn a_returning_device_answers_for_both_teams_and_all_members_after_one_meeting()
         assert!(allowed(&behind, own).unwrap() && allowed(&behind, peers).unwrap());
         assert!(!behind.is_allowed(&own[4].key(), &own[0].scope).unwrap());
         assert!(net.teams.iter().flatten().all(|member| behind.is_trusted(&member.key()).unwrap()));
-        assert!(net.teams.iter().filter(|team| allowed(&behind, team).is_err()).count() > TEAMS / 2);
+        assert!(count_held(&behind, &backlog) < backlog.len() / 4);
+        for team in net.teams.iter().map(|team| &team[0].scope) {
+            let right = ahead.trust().unwrap().apparent_roster(team).unwrap();
+            assert!(behind.roster(team).ok().is_none_or(|roster| roster == right));
+        }
         assert_eq!(why(behind.is_trusted(&Key([7; 32]))), Staleness::NotAgreed { subtree: None });
         net.meet(dialer, listener, 1.5);
         net.meet(dialer, listener, 1.5);

@@ -15,17 +15,18 @@ use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::summary::Summary;
 use super::sweeps::Sweeps;
-use super::task::{Task, most_beside_others};
+use super::task::{SpanSize, Task, most_beside_others};
 use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, MAX_OPEN_SPANS,
+    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, HISTORY_PART, MAX_OPEN_SPANS,
     NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
+use crate::meeting::progress::MeetingProgress;
 use crate::meeting::schedule::{FairQueue, Schedulable};
-use crate::meeting::{Failure, Result};
+use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Counts;
 use crate::store::{Subtree, View};
@@ -56,6 +57,13 @@ pub struct Leader {
     waiting: Option<resuming::CutSearch>,
     /// Some span differs too much to be sure of finishing.
     pub has_backlog: bool,
+    /// Some span differs by more than a short meeting can carry.
+    has_large_backlog: bool,
+    /// So does one of the first, even without its largest part. One subtree's flood cannot do that.
+    is_backlog_spread: bool,
+    /// What its questions about history were expected to move while heads or members had the link, and what had crossed
+    /// when that began.
+    history_beside_heads: Option<(u64, u64)>,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     pub is_same: bool,
@@ -84,6 +92,9 @@ impl Leader {
             halvings: 0,
             waiting: None,
             has_backlog: false,
+            has_large_backlog: false,
+            is_backlog_spread: false,
+            history_beside_heads: None,
             has_finished: false,
             is_same: false,
             peer: PeerState::default(),
@@ -233,6 +244,7 @@ impl Leader {
             {
                 let is_backlog = difference.len() as u64 > context.caps().own_teams_first_from;
                 self.has_backlog |= is_backlog;
+                self.has_large_backlog |= difference.len() as u64 > context.caps().heads_from;
                 if open.task.level == 0 && is_backlog {
                     self.own_teams.split_from(&open.task.span);
                 }
@@ -258,7 +270,9 @@ impl Leader {
             self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
         }
         self.start_tasks(context)?;
-        if self.open.is_empty() && !self.has_finished && !context.progress.is_complete() {
+        let does_history_wait = self.history_beside_heads.is_some() && self.queue.len() > 0;
+        if self.open.is_empty() && !does_history_wait && !self.has_finished && !context.progress.is_complete()
+        {
             while !self.is_same && self.open.is_empty() {
                 let tasks = self.sweeps.next(context, context.view()?.changes());
                 if tasks.is_empty() {
@@ -329,6 +343,7 @@ impl Leader {
             if unanswered.map(|open| open.task.answer_bytes()).sum::<u64>() >= window {
                 break;
             }
+            let does_history_wait = self.has_history_had_its_share(context);
             let has_room = self.lookahead.room_test(context, &self.open);
             // Dividing without asking takes no airtime, so only this cap keeps a thief's many subtrees from
             // taking the processor.
@@ -340,8 +355,11 @@ impl Leader {
             let is_crowd = |task: &Task| self.crowds.gaps(&task.span).next().is_none();
             let do_crowds_wait = context.bytes_on_link() < AHEAD_OF_CROWDS_BYTES
                 && self.open.values().any(|open| open.task.level == 0 && !is_crowd(&open.task));
-            let may_start =
-                |task: &Task| (is_free(task) || has_room(task)) && !(do_crowds_wait && is_crowd(task));
+            let may_start = |task: &Task| {
+                (is_free(task) || has_room(task))
+                    && !(do_crowds_wait && is_crowd(task))
+                    && !(does_history_wait && task.is_history())
+            };
             let Some((flow, mut task)) = self.queue.pop(may_start) else { break };
             // Every subtree is divided early, so that each gets its share, and then the link's rate is not known yet.
             let slice = self.lookahead.slice(context, task.tier());
@@ -349,7 +367,7 @@ impl Leader {
                 task = task.join(neighbour);
             }
             let Some(task) = self.widened_if_cut_off(context, task)? else { continue };
-            let pieces = context.progress.outside_full(&task.span);
+            let (pieces, is_history) = (context.progress.outside_full(&task.span), task.is_history());
             let bytes = if context.progress.covers(&task.span) {
                 0
             } else if pieces != [task.span.clone()] {
@@ -370,8 +388,27 @@ impl Leader {
                 bytes
             };
             self.queue.charge(&flow, bytes);
+            self.history_beside_heads
+                .iter_mut()
+                .filter(|_| is_history)
+                .for_each(|(asked, _)| *asked += bytes);
         }
         Ok(())
+    }
+
+    /// Whether further history waits, for heads or for the members that go before them. It never waits for a subtree that
+    /// may be a flood, nor unless a message is sure to follow.
+    fn has_history_had_its_share(&mut self, context: &ExchangeContext) -> bool {
+        let are_heads_next =
+            !context.heads.have_begun() && !self.open.is_empty() && self.needs_heads(context.host);
+        if self.lookahead.is_lopsided
+            || !(are_heads_next || context.heads.have_priority(context.bytes_on_link()))
+        {
+            self.history_beside_heads = None;
+            return false;
+        }
+        let (asked, since) = *self.history_beside_heads.get_or_insert((0, context.bytes_on_link()));
+        HISTORY_PART * asked > context.bytes_on_link() - since
     }
 
     /// Widens a task to the whole cut-off subtree around it, if there is one. The sizes of its parts no
@@ -462,6 +499,35 @@ impl Leader {
         };
         self.push(Task { failures, level: task.level.saturating_add(1), ..task.anew(task.span.clone()) });
         Ok(())
+    }
+
+    /// Takes the `parts` into which an answer has divided `task`.
+    fn note_backlog(&mut self, context: &ExchangeContext, task: &Task, parts: &[(Span, SpanSize)]) {
+        let is_large =
+            |sizes: &[u64]| sizes.iter().copied().fold(0, u64::saturating_add) > context.caps().heads_from;
+        self.has_large_backlog |= is_large(&parts.iter().map(|(_, size)| size.difference).collect_vec());
+        // With a partial device, the kept spans take the place of the third question.
+        if task.level <= u8::from(context.is_limited()) {
+            let last_tier = parts.iter().filter(|(span, _)| Tier::of(&span.start) == Tier::Rest);
+            let sizes = last_tier.map(|(_, size)| size.difference).sorted().rev().skip(1).collect_vec();
+            self.is_backlog_spread |= is_large(&sizes);
+        }
+    }
+
+    /// Heads count only between witnesses.
+    fn needs_heads(&self, host: &Host) -> bool {
+        self.has_large_backlog && self.own_teams.has_peer_vouched && host.ledger.store().is_confirmed()
+    }
+
+    /// Whether it is time to compare heads. They count only along with the admins' slots. So the
+    /// members go first, and so does the usual difference if the backlog looks like one subtree's flood.
+    pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
+        let is_next = || {
+            self.is_backlog_spread && progress.has_settled_members() && self.own_teams.is_settled(progress)
+        };
+        self.needs_heads(host)
+            && !self.is_searching_for_revocations()
+            && (moved_bytes >= host.caps().ahead_of_heads_bytes || is_next())
     }
 
     /// Whether other facts should stay off the link, since each step of the search would wait behind them.

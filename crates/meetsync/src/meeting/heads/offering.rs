@@ -1,0 +1,147 @@
+//! This side's heads as they were when it sent its index, and its answers about them.
+
+use std::ops::Range;
+
+use super::wire::{
+    Entry, HeadsMessage, Index, LAST_TURN_WITHIN_SHARE, MAX_PAGE_HEADS, MAX_PAGES, Names, Page, Wanted,
+};
+use crate::fact::Scope;
+use crate::meeting::codec::Bound;
+use crate::meeting::limits::MAX_NAMED_SUBTREES;
+use crate::meeting::parameters::Parameters;
+use crate::meeting::transfer::{Head, Outbox};
+use crate::meeting::{Failure, Host, Result};
+use crate::store::address::{self, Span, Tier};
+use crate::store::{Keep, Subtree, View};
+use crate::trust::{HeadList, ListedHead};
+
+const _: () = assert!(crate::trust::MAX_LISTED_HEADS <= MAX_PAGES * MAX_PAGE_HEADS);
+
+pub struct Offering {
+    pub names: Names,
+    /// In order of address.
+    heads: Vec<ListedHead>,
+    pages: Vec<(Range<usize>, PageState)>,
+    /// Heads have been queued since the peer was last told that none wait.
+    pub is_serving: bool,
+    pub served_within_share: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PageState {
+    Offered,
+    Listed,
+    Served,
+}
+
+impl Offering {
+    pub fn new(host: &Host, parameters: &Parameters, peers_keep: Option<&Keep>) -> Result<(Self, Index)> {
+        let (trust, caps) = (host.ledger.trust()?, host.caps());
+        let HeadList { mut heads, mut unlisted } = trust.heads(&host.pause())?;
+        // A roster may have been declined there, and a peer that is behind holds too little to find that out itself.
+        for full in host.ledger.without_room(trust.view())?.iter() {
+            unlisted.insert(full, caps.unlisted_subtrees);
+        }
+        let keeps = Vec::from_iter(trust.view().keep().into_iter().chain(peers_keep));
+        heads.retain(|ListedHead { head, .. }| {
+            !unlisted.holds(&head.chain) && keeps.iter().all(|keep| keep.holds(&head.team))
+        });
+        let size = caps.heads_per_page.min(MAX_PAGE_HEADS).max(heads.len().div_ceil(MAX_PAGES));
+        let page = |start| (start..heads.len().min(start + size), PageState::Offered);
+        let pages = (0..heads.len().max(1)).step_by(size).map(page).collect();
+        let offering = Self {
+            names: Names::new(&parameters.salt),
+            heads,
+            pages,
+            is_serving: false,
+            served_within_share: 0,
+        };
+        let unlisted = match unlisted.len() {
+            ..=MAX_NAMED_SUBTREES => unlisted.iter().cloned().collect(),
+            _ => [Subtree::default()].into_iter().collect(),
+        };
+        let vouches = parameters.vouches_for(host, trust.view());
+        let index = Index { vouches, unlisted, pages: offering.index().collect() };
+        Ok((offering, index))
+    }
+
+    fn index(&self) -> impl Iterator<Item = Page> {
+        let mut start = Tier::Rest.span().start;
+        self.pages.iter().map(move |(range, _)| {
+            let heads = &self.heads[range.clone()];
+            let end = match heads.last().zip(self.heads.get(range.end)) {
+                Some((last, next)) => address::shortest_above(&last.head.address(), &next.head.address()),
+                None => Tier::Rest.span().end,
+            };
+            Page {
+                end: Bound::after(&std::mem::replace(&mut start, end.clone()), &end),
+                turn: turn(heads),
+                fingerprint: self.names.fingerprint(heads.iter().map(|listed| &*listed.head)),
+            }
+        })
+    }
+
+    /// What the peer's page for `span` would have, if its heads outside `unlisted` were the same as this side's.
+    pub fn fingerprint(&self, span: &Span, unlisted: &[Subtree]) -> [u8; 16] {
+        let [start, end] = [&span.start, &span.end]
+            .map(|bound| self.heads.partition_point(|listed| listed.head.address() < *bound));
+        let heads = self.heads[start..end].iter().map(|listed| &*listed.head);
+        self.names.fingerprint(heads.filter(|head| !unlisted.iter().any(|top| top.holds(&head.chain))))
+    }
+
+    pub fn list(&mut self, page: u8) -> Result<HeadsMessage> {
+        let (range, mut before) = (self.advance(page, PageState::Offered, PageState::Listed)?, &Scope::ALL);
+        let entries = self.heads[range].iter().map(|ListedHead { head, .. }| {
+            Entry::after(std::mem::replace(&mut before, &head.team), &head.team, self.names.head(head))
+        });
+        Ok(HeadsMessage::Listed(page, entries.collect()))
+    }
+
+    /// The rosters to send.
+    pub fn serve(&mut self, view: &View, page: u8, wanted: &[Wanted]) -> Result<Vec<Head>> {
+        let (range, mut rosters) = (self.advance(page, PageState::Listed, PageState::Served)?, Vec::new());
+        if !wanted.is_sorted_by(|a, b| a.place < b.place) {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        for Wanted { place, held } in wanted {
+            let head = &self.heads[range.clone()].get(usize::from(*place)).ok_or(Failure::OUT_OF_TURN)?.head;
+            // Under the same version the peer has another list, which this side may not know.
+            let base = match held.filter(|held| *held < head.version) {
+                Some(held) => view.roster_by(&head.chain, &head.team, held)?,
+                None => None,
+            };
+            rosters.extend(head.items(view)?.into_iter().map(|item| Head { item, base }));
+        }
+        self.is_serving = true;
+        if turn(&self.heads[range]) <= LAST_TURN_WITHIN_SHARE {
+            self.served_within_share += wanted.len() as u64;
+        }
+        Ok(rosters)
+    }
+
+    /// What to say once no head is queued.
+    pub fn finish_serving(&mut self, outbox: &Outbox) -> Option<HeadsMessage> {
+        if outbox.queued_news() > 0 {
+            return None;
+        }
+        let served = || self.pages.iter().filter(|(_, state)| *state == PageState::Served).count();
+        std::mem::take(&mut self.is_serving).then(|| HeadsMessage::Sent(served() as u16))
+    }
+
+    /// Each page is listed once and served once, so a peer can cause no more work than that.
+    fn advance(&mut self, page: u8, from: PageState, to: PageState) -> Result<Range<usize>> {
+        let page = self.pages.get_mut(usize::from(page)).filter(|(_, state)| *state == from);
+        let (range, state) = page.ok_or(Failure::OUT_OF_TURN)?;
+        *state = to;
+        Ok(range.clone())
+    }
+
+    /// The heads themselves are shared with other meetings.
+    pub fn memory_bytes(&self) -> usize {
+        self.heads.capacity() * size_of::<ListedHead>() + size_of_val(&self.pages[..])
+    }
+}
+
+fn turn(page: &[ListedHead]) -> u8 {
+    page.iter().map(|listed| listed.rank.ilog2() as u8).min().unwrap_or(0)
+}

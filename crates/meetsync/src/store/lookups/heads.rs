@@ -1,0 +1,91 @@
+//! Looks up **heads**. A chain's head for a team is the highest version that it has signed.
+
+use itertools::Itertools;
+
+use super::by_team::team_at;
+use crate::fact::{Key, Role, Scope};
+use crate::store::address::{self, Address, Tier};
+use crate::store::error::{Result, damaged};
+use crate::store::index::entry::successor;
+use crate::store::index::schema;
+use crate::store::{Item, Position, Subtree, View};
+
+/// The highest version that the last key of `chain` has signed for `team`.
+#[derive(Clone, Debug)]
+pub struct RosterHead {
+    pub chain: Subtree,
+    pub team: Scope,
+    pub version: u64,
+    /// The hash of its list. `None` if the chain has signed several lists under this version.
+    pub members: Option<[u8; 32]>,
+    /// A roster of this version, and one with another list if there is any. Two are enough to show a conflict.
+    rosters: (Position, Option<Position>),
+}
+
+impl RosterHead {
+    /// Where the chain's rosters for the team begin.
+    pub fn address(&self) -> Address {
+        address::rosters(&self.chain, &self.team, u64::MAX).start
+    }
+
+    /// What a peer needs in order to have this head too.
+    pub fn items(&self, view: &View) -> Result<Vec<Item>> {
+        let item = |at| {
+            let fact = view.read(at)?.fact;
+            Ok(Item { id: fact.id(), address: address::of_fact(&self.chain, &fact), at })
+        };
+        [self.rosters.0].into_iter().chain(self.rosters.1).map(item).collect()
+    }
+}
+
+impl View {
+    /// It takes one seek, however many versions there are. The chain may be cut off.
+    pub fn head(&self, chain: &Subtree, team: &Scope) -> Result<Option<RosterHead>> {
+        let mut scan = self.rosters_by(team, chain)?;
+        let Some(first) = scan.next_listing()? else { return Ok(None) };
+        let second = scan.next_listing()?.filter(|next| next.version == first.version);
+        let members = match second {
+            Some(_) => None,
+            None => Some(self.roster_at(first.at)?.0.members_hash()),
+        };
+        let rosters = (first.at, second.map(|second| second.at));
+        Ok(Some(RosterHead {
+            chain: chain.clone(),
+            team: team.clone(),
+            version: first.version,
+            members,
+            rosters,
+        }))
+    }
+
+    /// Where a roster of exactly this version lies.
+    pub fn roster_by(&self, chain: &Subtree, team: &Scope, version: u64) -> Result<Option<Position>> {
+        let mut scan = self.rosters_by(team, chain)?;
+        scan.skip_down_to(version)?;
+        Ok(scan.next_listing()?.filter(|listing| listing.version == version).map(|listing| listing.at))
+    }
+
+    /// The first teams, by name, for which the last key of `chain` has signed a roster.
+    pub(crate) fn teams_signed_by(&self, chain: &Subtree, most: usize) -> Result<Vec<Scope>> {
+        let rosters = schema::items().with(&address::all_rosters(chain).start);
+        let (mut scan, mut teams) = (self.index.scan(&rosters)?, Vec::new());
+        while let Some((fields, _)) = scan.rest().filter(|_| teams.len() < most) {
+            let team = team_at(fields).ok_or_else(|| damaged("an index entry is malformed"));
+            let team = self.context.health.watch(team)?;
+            scan.skip_to(&successor(&[&rosters[..], team.as_str().as_bytes(), &[0]].concat()))?;
+            teams.push(team);
+        }
+        Ok(teams)
+    }
+
+    /// The keys that the last key of the live `chain` has enrolled as admins, revoked or not. `None` if there are more
+    /// such enrollments than `most`.
+    pub(crate) fn admins_enrolled_by(&self, chain: &Subtree, most: usize) -> Result<Option<Vec<Key>>> {
+        let slots = self.items(&Tier::Members.slots(chain, Role::Admin), most + 1)?;
+        if slots.len() > most {
+            return Ok(None);
+        }
+        let keys = slots.iter().map(|slot| Ok(self.read(slot.at)?.fact.subject()));
+        keys.flatten_ok().collect::<Result<_>>().map(Some)
+    }
+}

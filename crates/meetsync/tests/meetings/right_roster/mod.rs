@@ -1,0 +1,4 @@
+//! Promise 5: no wrong roster is in force.
+
+mod edits;
+mod heads;
