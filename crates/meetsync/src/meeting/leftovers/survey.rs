@@ -141,12 +141,9 @@ impl Survey {
 
     /// All that is left, if one probe will hold it. So a small survey costs no round trip.
     pub fn all_at_once(&mut self, view: &View) -> Result<Vec<ShortId>> {
-        let (mut keys, mut steps) = (Vec::new(), view.caps().survey_keys);
-        for span in self.left.iter() {
-            if view.add_trusted_keys(&mut keys, span, &mut steps)? < span.end {
-                return Ok(Vec::new());
-            }
-        }
+        let Some(keys) = view.all_trusted_keys(&self.left, view.caps().survey_keys)? else {
+            return Ok(Vec::new());
+        };
         self.left.clear();
         Ok(self.unasked(&keys))
     }
