@@ -43,10 +43,14 @@ Real processes of the development profile, 3 million facts, 140,000 behind, each
 
 At a load of 100 to 200, the link carried a quarter to two thirds of its usual bytes. The weak link was not measured. Release 0.2.0 gave a device its 140,000 facts in one complete meeting, in either role. A cold walk took 200 to 440 ms.
 
+## What the tests found
+
+**Reads beside two floods.** With heads, three tests in `thieves/bounded_floods/shared_keys.rs` counted about 22,000 reads against a limit of 20,000. The first guesses were the walk of the heads and the hold on history. A sample of every twentieth read's stack showed neither: the meeting took 18,418 reads with heads off and 21,815 with them on, and 2,900 of the difference lay in `Survey::all_at_once`. That read a probe's worth of enrollments to learn whether the survey fits one probe, and threw them away when it did not. It runs only if the first probes end after a subtree is left out, and with heads this meeting took that path. The index alone now decides whether the survey fits. The same keys cross as before.
+
+**The planted bug `heads-with-slots-of-another-meeting`** was not caught in 80 seeds. One admin's revocation among 300 of unknown keys crosses before the heads are compared, and so do 400 revocations of admins whom the device knows. With 1,500 of those, some are still on their way, and the judge of the contract fails in the script `found::heads`.
+
 ## What is left
 
-- Three tests in `thieves/bounded_floods/shared_keys.rs` fail, with about 22,000 reads against a limit of 20,000. The cause is not traced.
-- The planted bug `heads-with-slots-of-another-meeting` was not caught in 80 seeds.
 - A network of up to three regions always looks lopsided, so history is not limited there. A backlog in one subtree gets heads only after 128,000 bytes, which a weak link does not carry in one meeting.
 - A whole device that agrees on a team's highest rosters by the ordinary search still ignores its witness's `NoRoom`.
 - Conflicts below the roster in force are flagged only once the history has crossed.

@@ -4,6 +4,7 @@
 mod disks;
 mod forgetting;
 mod full_homes;
+mod heads;
 mod held_back;
 mod last_defences;
 mod limits;
