@@ -34,6 +34,12 @@ def lead(meeting):
     meeting.send("Bye")
 
 
+def swap_heads(meeting):
+    if meeting.heads.is_offered and meeting.heads.pages is None:
+        meeting.heads.begin()
+        _drain(meeting)
+
+
 def _swap_orphans(meeting):
     """One round. Nothing comes from elsewhere during this side's meetings, so none needs a second."""
     orphans = meeting.orphans
@@ -51,6 +57,8 @@ def _reconcile(meeting, span, depth):
     for tries_left in reversed(range(TRIES if depth < MAX_DEPTH else 0)):
         name, _, *fields = _ask(meeting, span, divide)
         if name == "Parts":
+            if span == TIERS[3]:
+                swap_heads(meeting)
             for part in _parts(meeting, span, *fields[:2]):
                 _reconcile(meeting, part, depth + 1)
             return
@@ -123,6 +131,6 @@ def _await(meeting, *names):
 
 
 def _drain(meeting):
-    while not meeting.transfer.is_idle() or meeting.orphans.is_in_round():
+    while not meeting.transfer.is_idle() or meeting.orphans.is_in_round() or meeting.heads.is_fetching():
         if message := meeting.step():
             raise MeetingFailed(f"the follower said {message[0]} out of turn")

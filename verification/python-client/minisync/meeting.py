@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from . import follower, groups, leader, sets
 from .facts import Role, decode, read_file, write_file
+from .heads import Heads
 from .items import EVERYTHING, TIERS, Items
 from .link import Link, MeetingFailed
 from .messages import CHANGED, MESSAGE
@@ -72,6 +73,7 @@ class Meeting:
         self.link, self.key, self.store, self.vouches = link, key, store, vouches
         self.items, self.transfer = Items(store), Transfer(store, self.send)
         self.orphans = Orphans(self)
+        self.heads = Heads(self)
         self.accounted = []  # the subtrees that are full at the peer, and for which this side has accounted
         self.accounts_heard = 0
         self.outcome = "cut"  # or "complete" or "refused"; this client names no subtrees, so never "partial"
@@ -121,6 +123,10 @@ class Meeting:
         elif name == "Ack":
             self._account_for(fields[2])
             self.transfer.on_ack(*fields)
+            self.heads.tell_sent()
+        elif name == "Heads":
+            self.heads.hear(*fields)
+            self.heads.tell_sent()
         elif name == "Orphans":
             self.orphans.hear(*fields)
             if fields[0][0] == "Fingerprint":

@@ -28,9 +28,17 @@ ORPHANS = one_of(
 MARKS = one_of(
     Ask=[SPAN], Listed=[SHORT_IDS], Parts=[list_of(fields(BOUND, fixed(16)))], Want=[SHORT_IDS], Through=[BYTE]
 )
+HEADS = one_of(
+    Begin=[],
+    Index=[BOOL, list_of(SUBTREE), list_of(fields(BOUND, BYTE, fixed(16)))],
+    Ask=[BYTE],
+    Listed=[BYTE, list_of(fields(BYTE, BYTES, fixed(6), VARINT, optional(fixed(4))))],
+    Want=[BYTE, list_of(fields(BYTE, optional(VARINT)))],
+    Sent=[VARINT],
+)
 
 MESSAGE = one_of(
-    {"RevokedIn": 66, "Marks": 68},
+    {"RevokedIn": 66, "Marks": 68, "Heads": 76},
     Revocation=[BYTES],
     Bye=[],
     ShowChain=[],
@@ -61,6 +69,7 @@ MESSAGE = one_of(
     LastWords=[one_of(Names=[SHORT_IDS], Want=[SHORT_IDS], Revocations=[BYTES])],
     RevokedIn=[list_of(fields(SUBTREE, SHORT_IDS)), list_of(SUBTREE)],
     Marks=[MARKS],
+    Heads=[HEADS],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -53,13 +54,28 @@ class Device:
 
     @contextmanager
     def serving(self):
-        with subprocess.Popen([*self.program, "serve", "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE) as daemon:
-            try:
-                self.listen = json.loads(daemon.stdout.readline())["listen"]
-                self.address = "127.0.0.1", int(self.listen.split(":")[1])
-                yield self
-            finally:
-                daemon.terminate()
+        try:
+            self._start()
+            yield self
+        finally:
+            self._stop(signal.SIGTERM)
+
+    def restart(self, by=signal.SIGTERM):
+        self._stop(by)
+        self._start()
+
+    def _start(self):
+        self.daemon = subprocess.Popen([*self.program, "serve", "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE)
+        self.listen = json.loads(self.daemon.stdout.readline())["listen"]
+        self.address = "127.0.0.1", int(self.listen.split(":")[1])
+
+    def _stop(self, by):
+        with self.daemon:
+            self.daemon.send_signal(by)
+
+    def ask(self, path, **query):
+        """The same as `get`, but it returns a refusal too."""
+        return self._request("GET", f"{path}?{urlencode(query)}", None, may_fail=True)
 
     def get(self, path, **query):
         return self._request("GET", f"{path}?{urlencode(query)}", None)
@@ -72,12 +88,12 @@ class Device:
         results = self.post("facts", facts=[data.hex() for data in encodings])["results"]
         return [result.get("code") or result["result"] for result in results]
 
-    def _request(self, method, path, body):
+    def _request(self, method, path, body, may_fail=False):
         with closing(http.client.HTTPConnection("meetsync")) as connection:
             connection.sock = socket.socket(socket.AF_UNIX)
             connection.sock.connect(str(self.folder / "api.sock"))
             connection.request(method, "/v1/" + path, body, {"Content-Type": "application/json"})
             response = connection.getresponse()
             answer = json.load(response)
-        assert response.status == 200, answer
+        assert may_fail or response.status == 200, answer
         return answer
