@@ -11,7 +11,7 @@ from blake3 import blake3
 
 from .facts import Roster
 from .items import TIERS, Item, Items, read_bound, write_bound
-from .link import HEADS, MeetingFailed
+from .link import MeetingFailed
 
 if TYPE_CHECKING:
     from .meeting import Meeting
@@ -58,7 +58,6 @@ class Heads:
     def __init__(self, meeting: Meeting) -> None:
         self.meeting = meeting
         self.key = blake3(meeting.link.salt, derive_key_context="meetsync 3 heads").digest()
-        self.is_offered = bool(meeting.link.features & HEADS)
         # What this side offers.
         self.pages: list[list[Head]] | None = None
         self.wants_heard = self.wants_served = 0
@@ -75,8 +74,8 @@ class Heads:
         self._say_index()
 
     def is_fetching(self) -> bool:
-        is_waiting = not self.has_index or bool(self.asked) or self.wants_sent < self.wants_said
-        return self.pages is not None and is_waiting
+        """It does not wait for the index, since a peer that knows no heads sends none."""
+        return bool(self.asked) or self.wants_sent < self.wants_said
 
     def uncovered(self) -> list[Entry]:
         """Of the heads that the peer has listed. Only the store can show that one has come."""

@@ -35,9 +35,8 @@ def lead(meeting):
 
 
 def swap_heads(meeting):
-    if meeting.heads.is_offered and meeting.heads.pages is None:
+    if meeting.heads.pages is None:
         meeting.heads.begin()
-        _drain(meeting)
 
 
 def _swap_orphans(meeting):

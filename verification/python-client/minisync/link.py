@@ -13,7 +13,6 @@ from .signatures import Purpose, is_good, message
 
 VERSIONS = 3, 3
 FULL_MEETINGS = 1
-HEADS = 1 << 9
 FIRST_OPTIONAL_MESSAGE = 64
 KNOWN_OPTIONAL = 66, 68, 76
 MAX_PLAINTEXT = 65535 - 16
@@ -47,7 +46,7 @@ class Link:
         # The package forgets this state, and the peer's static key with it, when the handshake ends.
         handshake = self.noise.noise_protocol.handshake_state
         proof = signer.sign(message(Purpose.LINK_KEY, network, bytes(static.public_key)))
-        ours = signer.key + proof + bytes(VERSIONS) + (FULL_MEETINGS | HEADS).to_bytes(4)
+        ours = signer.key + proof + bytes(VERSIONS) + FULL_MEETINGS.to_bytes(4)
         their_handshake = (
             self._open_as_dialer(ours, announcement) if is_dialer else self._open_as_listener(announcement)
         )
@@ -57,7 +56,6 @@ class Link:
             raise MeetingFailed("the peer did not prove its key; do not trust this address")
         lowest, highest = theirs.take(2)
         self.shares_a_version = max(lowest, VERSIONS[0]) <= min(highest, VERSIONS[1])
-        self.features = theirs.number(4)
         self._write_frame(self.noise.encrypt(b"\0") if is_dialer else self.noise.write_message(ours))
         self.salt = meeting_salt(self.noise.get_handshake_hash())
 

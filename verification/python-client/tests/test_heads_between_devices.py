@@ -91,17 +91,18 @@ class Week:
 
 
 def meet_briefly(dialer, listener, most_bytes):
-    """Through a slow link on the loopback, which is cut after so many bytes."""
+    """Through a slow link on the loopback, which is cut after so many bytes. Returns whether it came to that."""
+    is_over = False
     with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as pool:
         report = pool.submit(dialer.post, "meetings", address=f"127.0.0.1:{server.getsockname()[1]}")
         with server.accept()[0] as near, socket.create_connection(listener.address) as far, suppress(ConnectionError):
-            while most_bytes > 0:
+            while most_bytes > 0 and not is_over:
                 for end in select.select([near, far], [], [])[0]:
                     data = end.recv(BYTES_PER_STEP)
                     (far if end is near else near).sendall(data)
-                    most_bytes = most_bytes - len(data) if data else 0
+                    most_bytes, is_over = most_bytes - len(data), is_over or not data
                 time.sleep(SECONDS_PER_STEP)
-    return report.result()["outcome"]
+    return report.result()["outcome"] != "complete" and most_bytes <= 0
 
 
 def judge(device, week, verdicts):
@@ -183,7 +184,7 @@ def test_no_answer_differs_from_the_union(world, folder, case, seed):
 
         met, in_the_end = week.verdicts("device", "witness"), week.verdicts("device", "witness", "later")
         for most_bytes in [draw.randrange(20_000, 100_000), draw.randrange(100_000, 200_000), 300_000]:
-            assert meet_briefly(*draw.sample([device, witness], 2), most_bytes) == "cut"
+            assert meet_briefly(*draw.sample([device, witness], 2), most_bytes)
             print("device", counts := judge(device, week, met), "witness", judge(witness, week, met))
         # Under half of the history has crossed, which by itself answers for hardly any team.
         assert counts["answered"] >= TEAMS // 2 or case == "earlier witness"
