@@ -860,6 +860,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6202](bug-6202-a-kill-at-rest-on-a-full-disk.md) | On a full disk, a kill at rest stopped the answers | fixed |
 | [6203](bug-6203-an-export-on-an-overlay.md) | On an overlay, an export used up the reserve | fixed |
 | [6204](bug-6204-a-large-team-made-a-phone-keep-the-network.md) | A root's 25th device in a team made a phone keep the whole network | fixed |
+| [6300](bug-6300-an-edit-above-a-conflict.md) | An edit above a conflict signs a list that was not agreed | fixed |
 | [6400](bug-6400-an-honest-list-is-too-long.md) | An honest follower lists more ids than its leader takes | fixed |
 | [6500](bug-6500-a-woken-device-waits.md) | A device that had slept sat out the rest of its pause | fixed |
 | [6501](bug-6501-a-frame-is-longer-than-its-setting.md) | A radio's frames were 16 bytes longer than `kiss_max_bytes` | fixed |

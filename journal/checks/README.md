@@ -97,3 +97,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-the-overtaking](check-of-the-overtaking.md) | The overtaking of backlogs, and fresh seeds |
 | [news-and-large-teams-checked](news-and-large-teams-checked.md) | Waking, radios, vouchers, format 16 and large teams |
 | [check-of-the-console-and-open-connections](check-of-the-console-and-open-connections.md) | The console, open connections and the tools |
+| [check-of-the-heads](check-of-the-heads.md) | The rule for heads, its proof and its message |

@@ -136,6 +136,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [the-gap](the-gap.md) | What a device cannot name stops its answers about teams |
 | [ballast](ballast.md) | A device holds a week of room for itself |
 | [small-fixes-for-the-folders](small-fixes-for-the-folders.md) | Small fixes for restores and lost folders, in place of a new record |
+| [heads](heads.md) | Each signer's highest roster crosses first, and answers may rest on that |
 | [news-overtakes](news-overtakes.md) | News overtakes a backlog in one queue, shared down the tree |
 | [vouchers](vouchers.md) | A bulletin vouches for a crowded team's members |
 | [format-16](format-16.md) | Two bits that let a revocation travel after a wipe |
