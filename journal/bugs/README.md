@@ -861,6 +861,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6203](bug-6203-an-export-on-an-overlay.md) | On an overlay, an export used up the reserve | fixed |
 | [6204](bug-6204-a-large-team-made-a-phone-keep-the-network.md) | A root's 25th device in a team made a phone keep the whole network | fixed |
 | [6300](bug-6300-an-edit-above-a-conflict.md) | An edit above a conflict signs a list that was not agreed | fixed |
+| [6311](bug-6311-a-whole-device-ignores-a-full-witness.md) | A whole device that is behind ignores its witness's word that a subtree is full | open (wrong yes) |
 | [6400](bug-6400-an-honest-list-is-too-long.md) | An honest follower lists more ids than its leader takes | fixed |
 | [6500](bug-6500-a-woken-device-waits.md) | A device that had slept sat out the rest of its pause | fixed |
 | [6501](bug-6501-a-frame-is-longer-than-its-setting.md) | A radio's frames were 16 bytes longer than `kiss_max_bytes` | fixed |
@@ -882,6 +883,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6903](bug-6903-a-restored-store-forgets-removals.md) | A restored or wiped store allows the members that it had seen removed | open (wrong yes) |
 | [6904](bug-6904-no-file-for-the-gap.md) | A disk on which no file can be made forgets the gap at a kill | open (wrong yes) |
 | [6906](bug-6906-a-gaps-files-keep-the-bar-out.md) | A gap's empty files kept the second folder's bar out | fixed |
+| [6907](bug-6907-two-cases-that-the-gap-misses.md) | Two cases that the gap misses | open (wrong yes) |
 | [7000](bug-7000-a-hook-with-the-wrong-folder.md) | An SSH hook with the wrong folder let a login in, and never ended it | fixed |
 | [7100](bug-7100-an-upgraded-radio-sends-256-bytes.md) | An upgraded device could still send frames of 256 bytes | fixed |
 | [7101](bug-7101-a-sleep-during-a-try.md) | A sleep that began during a try was not noticed | fixed |
