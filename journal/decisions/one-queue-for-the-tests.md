@@ -38,3 +38,5 @@ Tests of real processes have real deadlines. They get the highest priority and 2
 ## Results
 
 The first two whole runs shared the machine with other builds, at a load of 100 to 180. They took 984 and 859 s. No test failed by chance in either: each failure had a cause in the code or in a judge.
+
+On an otherwise idle machine of 32 cores, a fresh clone then took **667 s** for 4,165 jobs and 277 CPU-minutes. That is one run, with the system's packages already installed and the crates already downloaded. The main build ended after 308 s. The last jobs were the bindings' tests, whose own build ended after 495 s.

@@ -12,9 +12,7 @@ mod wire;
 
 use fetching::Fetching;
 use offering::Offering;
-#[cfg(feature = "internals")]
-pub use wire::Wanted;
-pub use wire::{HeadsMessage, NUMBER};
+pub use wire::{HeadsMessage, NUMBER, Wanted};
 
 use super::message::Message;
 use super::parameters::Parameters;
