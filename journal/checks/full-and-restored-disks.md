@@ -54,9 +54,9 @@ The others assert what they did, or pin behaviour that was meant to change. Thre
 - The history checker lets any witness that had a tight disk or damage within a period be no witness for teams. It cannot tell whether that witness really had a gap. Likewise, any damage explains `facts_missed` without a peer.
 - The history checker, the strict check and the lab switch the ballast off, so that their disks get full. So only `test_full_phone.py` and the library's tests have faults beside a ballast, which is the default.
 
-The three tests of `test_provision_after_damage.py` lose a sector that no index names, so they now meet the gap. They demand its refusal, apply its cure, and then demand the same denial as before. This check made that change itself, so it has had no second reader.
+The three tests of `test_provision_after_damage.py` lose a sector that no index names, so they now meet the gap. They demand its refusal, apply its cure, and then demand the same denial as before. This check made that change itself, and [a second reader](second-reading-of-judges.md) found it right.
 
-Seed 84 of `--resuming` ended in the lasting wait of bug 3. That sponsor had 15 revoked keys, and the device's cap was 3 names, which is the case in which promise 10 allows an operator. The simulated operator now applies the refusal's cure if the sponsor has more revoked keys than the cap, and the seed passes. That rule has had no second reader either. It does not check that the subtree was full.
+Seed 84 of `--resuming` ended in the lasting wait of bug 3. That sponsor had 15 revoked keys, and the device's cap was 3 names, which is the case in which promise 10 allows an operator. The simulated operator now applies the refusal's cure if the sponsor has more revoked keys than the cap, and the seed passes. It does not check that the subtree was full. [A second reader](second-reading-of-judges.md) found that rule, and the second visit below, looser than promise 10.
 
 Seed 164 of `--at-home` ended in the same wait. A status names that wait last, and another reason hid it when the simulated operator looked. The operator now comes a second time, only to a device that shows that wait, and under the same condition.
 
