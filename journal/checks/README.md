@@ -99,3 +99,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-the-console-and-open-connections](check-of-the-console-and-open-connections.md) | The console, open connections and the tools |
 | [check-of-the-heads](check-of-the-heads.md) | The rule for heads, its proof and its message |
 | [the-wrong-answers-counted](the-wrong-answers-counted.md) | How many were fixed, moved to the limits, left open and bred |
+| [second-reading-of-judges](second-reading-of-judges.md) | Changed tests and judges that had no reader but their authors |
