@@ -45,3 +45,7 @@ Every step of `scripts/test` and `.ci/run` at 077a285c has a job. A job that fai
 
 - Results are kept by the job's name, so of two jobs with one name, a later pass would hide a failure. The checker's jobs are named by file name alone, though its folders are searched in depth. No two of its 40 files share a name today. `Queue.add` should refuse a name that it has.
 - Where git lacks 077a285c, as in a shallow clone, the tests with that release are skipped and count as passed. The skip is printed, but the last line does not count it. Those tests are new, so nothing of the old command is lost.
+
+## What was changed afterwards
+
+The simulated operator now acts only if the judge's own record shows a subtree that may have been full, with more revoked keys of that sponsor than the device can name. The sweeps after its second visit count among `MAX_SWEEPS`. Those are the two changes that this reading asked for. Its other remarks still stand.

@@ -297,6 +297,8 @@ impl Node {
         let why = self.device.as_ref().and_then(|device| device.status().ok()?.partly_stale);
         let Some(Staleness::FactAwaited { signer }) = why else { return BTreeSet::new() };
         let keys = self.env.registry.revoked_keys_of(signer);
-        if keys.len() > self.settings.caps.named_keys { keys } else { BTreeSet::new() }
+        let are_too_many =
+            keys.len() > self.settings.caps.named_keys && self.observer.may_await_too_many_below(signer);
+        if are_too_many { keys } else { BTreeSet::new() }
     }
 }
