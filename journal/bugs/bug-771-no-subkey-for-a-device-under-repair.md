@@ -1,6 +1,6 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
-Status: open (wrong yes). A device that is under repair lacks more than about 700 of a carrier's revocations, and meets that carrier only once or a few times. It learns of 256 more in each call, and after the repair it trusts the remaining keys until it meets a holder of their revocations. After a repair, let the device meet a well-informed one first.
+Status: limit A. A device that is under repair hears at most 8,192 of a carrier's revoked keys in one call, the latest 2,048 among them, and keeps only as many as fit that carrier's share of its room. After the repair it trusts any others until it meets a holder of their revocations. A device that cannot read its store cannot tell an honest carrier from a revoked thief with junk, so it must bound what it hears and keeps, and a refusal whenever a peer has more would let any such thief stop its answers. Some bound is forced, though not these figures.
 
 **Found by:** a tester of the core.
 
@@ -54,3 +54,13 @@ On real daemons with 900 revocations (`test_fetched_in_repair.py`), the last rel
 ## An independent check of that argument
 
 It holds beyond the carrier's share, which is limit A. It does not cover a call that runs to its end with room to spare: the carrier has named every key, and the device asks for only 256 of them, once. Further turns in the same call would end that, and were not built. So the bug is open again. `one_call_tells_it_of_1000` is marked, and its control has 700.
+
+## Further turns
+
+The device now asks turn after turn, until it has asked for every named key that it lacks or the carrier's share is used up. No message is new. A carrier ends a turn at 48 KB, which is about 210 revocations, so what a turn left out is asked for again. The keys of a turn that brought nothing are given up, so every turn strikes off at least one key.
+
+A peer that is not admitted may send only 256 KB, which was why the device asked once. Now each revocation that was asked for and proved true is paid back, in bytes and in time, as it is to a refused carrier. The names and one turn are allowed in advance, about 113 KB, since long unasked revocations can use up most of the 256 KB. Only revocations that were asked for are verified, each key once. So a thief with a signed chain can have 8,192 more signatures checked in a call, where it was 256, and its names stay within its share.
+
+`one_call_tells_it_of_1000` has lost its mark, and one call also tells of 3,000 and of 8,000.
+
+**What is left** are two bounds: the share (`so_it_is_beyond_the_carriers_share_of_the_home`), and the 8,192 names of one call (`one_call_tells_it_of_more_than_a_stranger_may_name`). With the usual caps the share holds tens of thousands of names, so the second bound is met first. Each call draws other keys beyond the latest 2,048. In one history the unnamed keys are revoked keys that the store trusts, and in the other the peer is a revoked thief who can name junk without end. The device reads the same bytes up to any bound. The figure itself is not forced: it is the protocol's bound for every peer that is not admitted, as in [bug 20](bug-20-a-cut-off-carrier.md). **The argument for this second bound has had no independent check.**

@@ -1,56 +1,92 @@
 //! Lets a device that cannot read its store fetch revocations that are older than those it was handed.
 //!
 //! The peer names its revoked keys, as a refused carrier does in its [last words](super::last_words). The device asks for
-//! those that neither its home nor its second copy has, so each call goes on where the last one ended. It checks each,
+//! those that neither its home nor its second copy has, in as many turns as that takes. It checks each,
 //! and keeps only the key's name, which is enough to give no yes. The home's room for whole revocations stays free for news.
 //!
 //! It ends each turn with an empty list of names. Every release answers that, so one that names nothing holds nothing up.
 
 use std::collections::HashSet;
 
-use crate::fact::Fact;
+use crate::fact::limits::MAX_REVOCATION_BYTES;
+use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::{List, ShortId};
-use crate::meeting::limits::{FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
+use crate::meeting::limits::{FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Host, Result};
 
+/// What the peer may send beyond a stranger's limit once the fetching has begun: its names, and one turn's revocations.
+/// Each revocation that proves true is then paid back, which makes room for the next turn.
+pub const ADVANCE_BYTES: usize = FURTHER_IN_ALL * size_of::<ShortId>() + FURTHER_BYTES + MAX_REVOCATION_BYTES;
+
 #[derive(Default)]
 pub struct Fetching {
+    /// The keys that the peer has named. Once it is asking, only those that are still to be asked for.
     named: Vec<ShortId>,
     has_all_names: bool,
-    is_over: bool,
+    is_asking: bool,
+    /// The keys that were asked for in this turn, and whose revocations have not come.
+    asked: Vec<ShortId>,
+    is_answered: bool,
 }
 
 impl Fetching {
     pub fn hear(&mut self, names: &[ShortId]) {
+        if self.is_asking {
+            return;
+        }
         self.named.extend(names.iter().take(FURTHER_IN_ALL - self.named.len()));
         // The first list is a little short if a key was listed twice.
         self.has_all_names = names.len() < FURTHER_NAMED / 2 || self.named.len() == FURTHER_IN_ALL;
     }
 
-    /// Whether it has asked for revocations, or has found that it needs none.
-    pub fn is_over(&self) -> bool {
-        self.is_over
+    /// Whether it has heard all the names, so that any revocations now are answers to its requests.
+    pub fn is_asking(&self) -> bool {
+        self.is_asking
     }
 
-    /// Its next turn. It asks for revocations once, since a stranger may not send more.
+    /// Keeps the keys' names of those `revocations` that were asked for, and returns the bytes of those that were true.
+    /// Each key is taken once, so a thief can have only as many verified as it may name.
+    pub fn take(&mut self, host: &Host, mut revocations: Vec<Fact>, carrier: &[Key]) -> usize {
+        let name = |fact: &Fact| fact.revoked_key().map(|key| prefix::<8, _>(&key.0));
+        revocations.retain(|fact| {
+            let place = self.asked.iter().position(|asked| Some(*asked) == name(fact));
+            place.map(|place| self.asked.remove(place)).is_some()
+        });
+        if revocations.is_empty() {
+            return 0;
+        }
+        self.is_answered = true;
+        host.ledger.keep_names_of_fetched(&revocations, carrier);
+        let doubts = host.ledger.doubts();
+        let kept = revocations.iter().filter(|fact| name(fact).is_some_and(|name| doubts.has(&name)));
+        // The size of its name pays for the framing.
+        kept.map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum()
+    }
+
+    /// Its next turn. `None` once it has asked for all that it lacks.
     pub fn next_turn(&mut self, host: &Host) -> Result<Option<Vec<Message>>> {
         let turn = |wanted| {
             [LastWords::Want(List(wanted)), LastWords::Names(List(Vec::new()))].map(Message::LastWords).into()
         };
-        if self.is_over {
-            return Ok(None);
+        if !self.is_asking {
+            if !std::mem::replace(&mut self.has_all_names, true) {
+                return Ok(Some(turn(Vec::new())));
+            }
+            (self.named, self.is_asking) = (self.lacking(host)?, true);
         }
-        if !std::mem::replace(&mut self.has_all_names, true) {
-            return Ok(Some(turn(Vec::new())));
+        // The peer ends a turn at a size, so the rest is asked for again. If it has sent none, it has none of them.
+        if !std::mem::take(&mut self.is_answered) {
+            self.asked.clear();
         }
-        self.is_over = true;
-        Ok(Some(self.lacking(host)?).filter(|wanted| !wanted.is_empty()).map(turn))
+        let more = self.named.len().min(FURTHER_WANTED - self.asked.len());
+        self.asked.extend(self.named.drain(..more));
+        Ok((!self.asked.is_empty()).then(|| turn(self.asked.clone())))
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<ShortId>() * self.named.capacity()
+        size_of::<ShortId>() * (self.named.capacity() + self.asked.capacity())
     }
 
     fn lacking(&self, host: &Host) -> Result<Vec<ShortId>> {
@@ -68,7 +104,6 @@ impl Fetching {
             }
             host.yield_turn()?;
         }
-        let wanted = self.named.iter().copied().filter(|name| lacking.remove(name));
-        Ok(wanted.take(FURTHER_WANTED).collect())
+        Ok(self.named.iter().copied().filter(|name| lacking.remove(name)).collect())
     }
 }

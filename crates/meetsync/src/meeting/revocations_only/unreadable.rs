@@ -9,15 +9,15 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::fetching::Fetching;
+use super::fetching::{self, Fetching};
 use super::last_words::Hearing;
 use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::List;
 use crate::meeting::limits::{
-    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, FURTHER_WANTED, HANDED_BEYOND_BYTES,
-    MAX_FINAL_REVOCATIONS, MAX_HANDED_BEYOND,
+    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
+    MAX_HANDED_BEYOND,
 };
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::opening::admission;
@@ -80,9 +80,8 @@ impl Listening {
         Self { is_outage, ..Self::default() }
     }
 
-    fn most_beyond(&self) -> usize {
-        MAX_HANDED_BEYOND
-            + if self.fetching.as_ref().is_some_and(Fetching::is_over) { FURTHER_WANTED } else { 0 }
+    fn takes_more_beyond(&self) -> bool {
+        self.heard_beyond < MAX_HANDED_BEYOND || self.fetching.as_ref().is_some_and(Fetching::is_asking)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -140,9 +139,7 @@ impl Meeting {
                     listening.heard += 1;
                     revocations.extend(Fact::decode(&bytes));
                 }
-                (Message::LastWords(LastWords::Revocations(facts)), _)
-                    if listening.heard_beyond < listening.most_beyond() =>
-                {
+                (Message::LastWords(LastWords::Revocations(facts)), _) if listening.takes_more_beyond() => {
                     listening.heard_beyond += FURTHER_AT_ONCE;
                     let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
                     revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
@@ -156,8 +153,12 @@ impl Meeting {
             }
         }
         let carrier = listening.carrier.as_ref().map(|chain| &chain[..]);
-        match carrier.filter(|_| listening.fetching.as_ref().is_some_and(Fetching::is_over)) {
-            Some(chain) => host.ledger.keep_names_of_fetched(&revocations, chain),
+        match listening.fetching.as_mut().filter(|fetching| fetching.is_asking()).zip(carrier) {
+            Some((fetching, chain)) => {
+                let useful_bytes = fetching.take(host, revocations, chain);
+                self.handed_bytes += useful_bytes as u64;
+                self.strangers_bytes = self.strangers_bytes.map(|left| left + useful_bytes);
+            }
             None => host.ledger.keep_unchecked(&revocations, carrier),
         }
         let latest = |most| {
@@ -183,6 +184,9 @@ impl Meeting {
             // A peer that had none beyond the final revocations has no more.
             let has_room = || carrier.is_some_and(|chain| host.ledger.room_for_fetched(chain) > 0);
             if turn.is_none() && listening.heard_beyond > 0 && has_room() {
+                if listening.fetching.is_none() {
+                    self.strangers_bytes = self.strangers_bytes.map(|left| left + fetching::ADVANCE_BYTES);
+                }
                 turn = listening.fetching.get_or_insert_default().next_turn(host)?;
             }
             match turn {

@@ -107,9 +107,32 @@ fn control_one_call_tells_it_of_700() {
 
 /// The carrier names them all, and the home has room for all their names.
 #[test]
-#[should_panic(expected = "stay behind")] // Known issue: bug 771.
 fn one_call_tells_it_of_1000() {
     assert_no_yes_for_any_that_was_carried(&Scene::new(), 1000, 1);
+}
+
+/// They take several times as many bytes as a peer may send unasked.
+#[test]
+fn one_call_tells_it_of_3000() {
+    assert_no_yes_for_any_that_was_carried(&Scene::new(), 3000, 1);
+}
+
+/// The tests' smaller home leaves a carrier room for about 4,000.
+fn with_usual_room_for_names() -> Scene {
+    let mut scene = Scene::new();
+    scene.settings.caps.name_bytes = meetsync::Caps::default().name_bytes;
+    scene
+}
+
+#[test]
+#[should_panic(expected = "stay behind")] // Known issue: bug 771.
+fn one_call_tells_it_of_more_than_a_stranger_may_name() {
+    assert_no_yes_for_any_that_was_carried(&with_usual_room_for_names(), 8500, 1);
+}
+
+#[test]
+fn control_one_call_tells_it_of_8000() {
+    assert_no_yes_for_any_that_was_carried(&with_usual_room_for_names(), 8000, 1);
 }
 
 #[test]
