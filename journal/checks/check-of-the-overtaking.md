@@ -63,10 +63,10 @@ The cases with real processes were run again with the comparison of heads, befor
 | the same | 60 from 7,201,000 | plain, `--at-home`, `--resuming`, `--bulletins` | 7201008 |
 | debug, with heads | 150 from 7,210,000, and 100 from 7,220,000 | all six, and `--behind` | 7210110, 7220024 |
 
-None shows a wrong verdict or roster. **All four still fail,** since no judge was changed.
+None shows a wrong verdict or roster. All four failed at the end of this check, since no judge was changed. [They were settled later.](five-failing-seeds.md)
 
 | seed | the judge says | what happened |
 | --- | --- | --- |
-| 7200041 `--bulletins` | An answer lapsed | A key above the device refused it without proof, which ends its answers by design (bug 496). `link/promises.rs` notes that only after `node.call` has asked its questions. With the note ahead of that call, the seed passes. [That change](check-of-the-overtaking-judge-order.patch) is not applied, since nobody else has checked it |
+| 7200041 `--bulletins` | An answer lapsed | A key above the device refused it without proof, which ends its answers by design (bug 496). `link/promises.rs` notes that only after `node.call` has asked its questions. With the note ahead of that call, the seed passes. That change was not applied here, since nobody else had checked it |
 | 7210110 and 7220024 `--behind` | It answers on heads from a full subtree | The witness had named that subtree as unlisted. The device was the leader and had just agreed on those rosters, and its `Agreed` comes next on the link. `checks/heads.rs` learns of an agreement only from that message. The contract's judge passes both |
 | 7201008 `--bulletins` | A wiped device answers before it has caught up | It lacked one fact of an unknown kind, in a subtree that its witness, with a smaller allowance, had called full. The contract's judge excuses only what is full at the device itself. The design's judge passes, and the answer, about its own key, was right. It was not settled whether the device or the judge should change |

@@ -14,9 +14,22 @@ pub struct Compared {
     agreed: Spans,
     has_fingerprint: bool,
     without_room: Vec<Subtree>,
+    /// The device has been asked for its next bytes, and the judge has not read them yet. A leader agrees in that very call.
+    pub is_speaking: bool,
+    /// The teams that it has answered for meanwhile, each with an admin whose heads it must not have used.
+    owed: Vec<(Scope, Subtree)>,
 }
 
 impl Compared {
+    /// Those bytes have been noted. They must have said that the rosters behind each such answer are agreed.
+    pub fn has_spoken(&mut self) -> Checked {
+        self.is_speaking = false;
+        for (team, admin) in std::mem::take(&mut self.owed) {
+            check_full(self.agreed.overlaps(&address::rosters(&admin, &team, 0)), &team, &admin)?;
+        }
+        Ok(())
+    }
+
     pub fn note(&mut self, message: &Message, is_from_peer: bool) {
         match message {
             Message::Agreed { span, .. } => self.agreed.extend(span.resolve().ok()),
@@ -28,6 +41,11 @@ impl Compared {
             _ => {}
         }
     }
+}
+
+fn check_full(is_borne_out: bool, team: &Scope, admin: &Subtree) -> Checked {
+    ensure!(Room, is_borne_out, "it answers for {team} on heads from a full {admin:?}");
+    Ok(())
 }
 
 impl Observer {
@@ -54,11 +72,11 @@ impl Observer {
         for admin in self.admins_by_heads(team, contacts) {
             let has_room =
                 |it: &&Contact| !it.compared.borrow().without_room.iter().any(|top| top.holds(&admin));
-            ensure!(
-                Room,
-                contacts.iter().any(has_room),
-                "it answers for {team} on heads from a full {admin:?}"
-            );
+            let has_room = contacts.iter().any(has_room);
+            match contacts.iter().find(|it| !has_room && it.compared.borrow().is_speaking) {
+                Some(contact) => contact.compared.borrow_mut().owed.push((team.clone(), admin)),
+                None => check_full(has_room, team, &admin)?,
+            }
         }
         Ok(())
     }

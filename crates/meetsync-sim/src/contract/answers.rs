@@ -219,6 +219,10 @@ impl Record {
             let limit = |it: Difference| match it.what {
                 _ if !met.is_honest => Some(Limit::B),
                 _ if self.has_reached(Level::Full, &it.chain) => Some(Limit::E),
+                // A meeting leaves out a subtree that is full on either side. Each answer about it is still judged.
+                Lacked::Fact(_) if self.reaches(Level::Full, &it.chain, &met.peer_allowances) => {
+                    Some(Limit::E)
+                }
                 Lacked::Revocation(_) if self.disk_troubles > met.disk_troubles => Some(Limit::A),
                 _ => None,
             };

@@ -25,7 +25,11 @@ pub(super) enum Level {
 impl Record {
     /// Whether some subtree on `chain` has reached `level`, by the facts of this device and of the peers that it has met.
     pub(super) fn has_reached(&self, level: Level, chain: &[Key]) -> bool {
-        let allowances = &self.terms.allowances;
+        self.reaches(level, chain, &self.terms.allowances)
+    }
+
+    /// The same by `allowances`, which may be a peer's.
+    pub(super) fn reaches(&self, level: Level, chain: &[Key], allowances: &Allowances) -> bool {
         // No seed signs enough to fill the usual ones.
         if *allowances == Allowances::default() {
             return false;

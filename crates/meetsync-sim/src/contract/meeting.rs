@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::{Fault, Outcome, Report};
+use meetsync::{Allowances, Fault, Outcome, Report};
 use meetsync_testkit::Model;
 
 use super::fullness::{Level, set_allowance};
@@ -29,6 +29,7 @@ pub(super) struct Met {
     pub peer_held: Rc<Model>,
     pub peer_holds: RefCell<Rc<Model>>,
     pub peer_rewrites: u64,
+    pub peer_allowances: Allowances,
     pub is_honest: bool,
     /// The peer has been heard, and had its past or lies.
     pub may_count: Cell<bool>,
@@ -69,6 +70,7 @@ impl Encounter {
                 peer_held: peer.held.clone(),
                 peer_holds: peer.held.clone().into(),
                 peer_rewrites: peer.rewrites,
+                peer_allowances: peer.terms.allowances,
                 is_honest,
                 may_count: false.into(),
                 is_whole: false.into(),

@@ -80,6 +80,10 @@ impl Link {
         if has_failed_to_read && !end.traffic.offered.is_empty() {
             node.observer.allow_lapse();
         }
+        if end.traffic.is_disowned {
+            node.observer.allow_lapse();
+            node.record.disowned();
+        }
         end.was_short_of_room |= node.disk.fault_count().is_none();
         if end.report.fault == Some(meetsync::Fault::Disk) && before.fault.is_none() {
             node.may_keep_revocations(&end.traffic.announced);
@@ -106,10 +110,6 @@ impl Link {
         end.was_confirmed_here |= !was_confirmed && node.observer.is_confirmed();
         if end.traffic.is_refused {
             node.observer.note_refusal(&end.at_start.model);
-        }
-        if end.traffic.is_disowned {
-            node.observer.allow_lapse();
-            node.record.disowned();
         }
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
