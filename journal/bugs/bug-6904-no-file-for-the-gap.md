@@ -1,11 +1,22 @@
 # Bug 6904: a disk on which no file can be made forgets the gap at a kill
 
-Status: open (wrong yes). The ballast is used up, the disk has no free byte and no room for a new file's name, a peer holds back a removal, and the device is stopped or killed before space is freed. It then allows the removed member until it meets a holder of that roster. Free the space while the device is running, or let it meet a well-informed device first.
+Status: fixed
 
-**Found by** [an independent check](../checks/full-and-restored-disks.md), on a tmpfs with no free block or inode. The daemon allowed 12 of 12 removed members. No fix bred it: it is what [the gap](../decisions/the-gap.md) has left of [bug 6000](bug-6000-held-back-removals-are-passed-over.md).
+**Found by** [an independent check](../checks/full-and-restored-disks.md), on a tmpfs with no free block or inode. The daemon allowed 12 of 12 removed members. No fix bred it: it is what [the gap](../decisions/the-gap.md) had left of [bug 6000](bug-6000-held-back-removals-are-passed-over.md).
 
-**Cause.** The gap is kept only in new files.
+**Cause.** The gap was kept only in new files: one with its contents, or else an empty one for each cause.
 
-**It is not forced,** unlike on a disk that takes no change at all. This disk still lets the device write over, shorten or rename a file that it has. A file that is made in advance and renamed would do, and was not built. While some ballast is left, deleting a piece of it gives the inode.
+**Fix.** Each start makes one empty file on both disks, `gap-saved`, unless it is there. The causes that the file `gap` cannot take go into that marker's name, by a rename, which needs no inode. The empty file for each cause is gone.
+A name holds three keys. If there are more, or the folder has no room for the long name, the marker says `gap-unnamed`, which lasts a period.
 
-**Test.** `test_a_kill_without_a_free_block_or_inode` in `test_removals_without_a_trace.py` is marked. Its control has free inodes.
+| other option | why not |
+| --- | --- |
+| Write over a file that is made in advance. | That needs free blocks on a copy-on-write file system, and fails wherever writes fail. |
+| Shorten such a file. | That cannot name the peer, so every restart would cost a period. |
+| Keep the file for each cause, and rename a spare one if it cannot be made. | That is a third way of keeping the gap, and the one that is least often run. |
+
+**Cost.** If four or more peers are told while the disk takes not one byte, and the device restarts before it has room, it waits for a period and not just for those peers. Before, it took 65.
+
+**Left.** A disk that takes no rename either, on both folders, takes no change that the device knows how to make. See [the gap](../decisions/the-gap.md#what-is-left).
+
+**Tests.** `test_a_kill_without_a_free_block_or_inode` in `test_removals_without_a_trace.py` has lost its mark. `more_carriers_than_a_disk_without_a_free_byte_can_name_…` in `no_room/gap.rs` is new.

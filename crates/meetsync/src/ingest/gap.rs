@@ -7,8 +7,8 @@
 //! Each [cause](Cause) ends when its source has delivered again. A source may be gone for good, so each also ends after
 //! one period with room. `journal/decisions/the-gap.md` has the rules that were tried, and the attacks on this one.
 //!
-//! The gap is kept in a file on both disks. A disk that is full to the last byte still takes an empty file, so a cause
-//! that cannot be written there is kept as the name of one.
+//! The gap is kept in a file on both disks. A disk that has no block or inode left can still rename a file, so the causes
+//! that cannot be written there go into the name of an empty one, the **marker**, which is made in advance.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,10 @@ use crate::store::{Result, StoreError, Subtree, View, files, write_note};
 use crate::trust::Trust;
 
 const FILE: &str = "gap";
+/// The marker's name while the file has every cause.
+const ALL_SAVED: &str = "gap-saved";
+/// The longest name that the usual file systems take.
+const MAX_NAME_BYTES: usize = 255;
 
 /// A peer hears of a gap as of a missing admin of the whole network, which release 077a285c understands too. These stand
 /// for her chain. Both are weak keys, whose signatures never verify, so nobody can enroll or revoke them.
@@ -87,11 +91,15 @@ impl Gap {
     ) -> Result<Self> {
         let (mut copies, mut marked, mut has_unreadable) = (Vec::new(), Vec::new(), false);
         for (index, disk) in disks.iter().enumerate() {
-            let look = || Ok((marked_causes(&**disk)?, files::is_there(&**disk, FILE)?));
+            let look = || Ok((markers(&**disk)?, files::is_there(&**disk, FILE)?));
             // A second disk that fails must not keep the device from starting.
-            let (causes, has_file) = look()
+            let (markers, has_file) = look()
                 .or_else(|error: StoreError| if index == 0 { Err(error) } else { Ok(Default::default()) })?;
-            marked.extend(causes);
+            if markers.is_empty() {
+                // A start needs no write. If this fails, the next save tries again.
+                drop(disk.create(ALL_SAVED));
+            }
+            marked.extend(markers.iter().filter_map(|name| causes_in(name)).flatten());
             match has_file.then(|| files::read_note::<(NetworkId, Waits)>(&**disk, FILE)) {
                 Some(Some((of, waits))) => copies.extend((of == network).then_some(waits)),
                 Some(None) => has_unreadable = true,
@@ -193,40 +201,66 @@ impl Gap {
             let is_saved = |wait: &&Wait| saved.as_ref().is_some_and(|(_, saved)| saved.covers(wait));
             unsaved.extend(waits.all.iter().filter(|wait| !is_saved(wait)).map(|wait| wait.cause));
         }
-        let marked = marked_causes(disk)?;
-        for cause in unsaved.iter().filter(|cause| !marked.contains(cause)) {
-            disk.create(&cause.marker())?;
-        }
-        for cause in marked.iter().filter(|cause| !unsaved.contains(cause)) {
-            disk.remove(&cause.marker())?;
-        }
-        if waits.all.is_empty() || !(marked.is_empty() && unsaved.is_empty()) {
+        if mark(disk, unsaved)? || waits.all.is_empty() {
             disk.sync_names()?;
         }
         written
     }
 }
 
-impl Cause {
-    /// The name of the empty file that stands for it.
-    fn marker(self) -> String {
-        match self {
-            Self::HeldBackBy(peer) => format!("{FILE}-peer-{peer}"),
-            Self::Import(batch) => format!("{FILE}-import-{batch}"),
-            Self::Unnamed => format!("{FILE}-unnamed"),
-            Self::Inherited => format!("{FILE}-inherited"),
-        }
-    }
-
-    fn of_marker(name: &str) -> Option<Self> {
-        let last = name.strip_prefix(FILE)?.rsplit('-').next()?;
-        let named = [last.parse().ok().map(Self::HeldBackBy), last.parse().ok().map(Self::Import)];
-        named.into_iter().flatten().chain([Self::Unnamed, Self::Inherited]).find(|it| it.marker() == name)
-    }
+/// Has the marker name the `unsaved` causes. Returns whether it names any, or did so before.
+fn mark(disk: &dyn Disk, unsaved: Vec<Cause>) -> Result<bool> {
+    let (mut others, name) = (markers(disk)?, marker_name(unsaved.iter().copied().sorted()));
+    let matters = !unsaved.is_empty() || others.iter().any(|old| old != ALL_SAVED);
+    let old = others.pop();
+    let call_it = |name: String| match &old {
+        _ if name.len() > MAX_NAME_BYTES => Err(std::io::ErrorKind::InvalidFilename.into()),
+        Some(old) if *old == name => Ok(name),
+        Some(old) => disk.rename(old, &name).map(|()| name),
+        None => disk.create(&name).map(|_| name),
+    };
+    let name = match call_it(name) {
+        // This cause lasts as long as any, and its name needs little room in the folder.
+        Err(_) if !unsaved.is_empty() => call_it(marker_name([Cause::Unnamed]))?,
+        name => name?,
+    };
+    // A backup that is copied over the folder brings a second one.
+    others.iter().filter(|other| **other != name).try_for_each(|other| disk.remove(other))?;
+    Ok(matters)
 }
 
-fn marked_causes(disk: &dyn Disk) -> Result<Vec<Cause>> {
-    Ok(disk.list()?.iter().filter_map(|name| Cause::of_marker(name)).sorted().collect())
+fn marker_name(causes: impl IntoIterator<Item = Cause>) -> String {
+    let words = causes.into_iter().map(|cause| match cause {
+        Cause::HeldBackBy(peer) => format!("-peer-{peer}"),
+        Cause::Import(batch) => format!("-import-{batch}"),
+        Cause::Unnamed => "-unnamed".into(),
+        Cause::Inherited => "-inherited".into(),
+    });
+    words.reduce(|all, next| all + &next).map_or(ALL_SAVED.into(), |words| format!("{FILE}{words}"))
+}
+
+/// `None` if that is not the name of a marker.
+fn causes_in(name: &str) -> Option<Vec<Cause>> {
+    let (mut words, mut causes) = (name.strip_prefix(FILE)?.strip_prefix('-')?.split('-'), Vec::new());
+    while let Some(word) = words.next().filter(|_| name != ALL_SAVED) {
+        causes.push(match word {
+            "peer" => Cause::HeldBackBy(words.next()?.parse().ok()?),
+            "import" => Cause::Import(words.next()?.parse().ok()?),
+            "unnamed" => Cause::Unnamed,
+            "inherited" => Cause::Inherited,
+            _ => return None,
+        });
+    }
+    Some(causes)
+}
+
+/// Whether a file of that name is the gap's marker.
+pub(crate) fn is_gap_marker(name: &str) -> bool {
+    causes_in(name).is_some()
+}
+
+fn markers(disk: &dyn Disk) -> Result<Vec<String>> {
+    Ok(disk.list()?.into_iter().filter(|name| is_gap_marker(name)).collect())
 }
 
 impl Wait {

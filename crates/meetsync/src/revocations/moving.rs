@@ -15,6 +15,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::{CopyFile, HomeFile, Seal};
+use crate::ingest::is_gap_marker;
 use crate::platform::{
     Disk, Folder, FormerFolderError, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved,
 };
@@ -35,8 +36,6 @@ const WITHOUT_REVOCATIONS: [&str; 10] = [
     "gap",
     "given-up",
 ];
-/// How the names of the empty files begin that stand for a gap's causes on a full disk.
-const GAP_MARKERS: [&str; 4] = ["gap-peer-", "gap-import-", "gap-unnamed", "gap-inherited"];
 const ACKNOWLEDGEMENT: &str = "acknowledged";
 const MOVING: &str = "moving";
 /// The path under which a folder was last in use. It shows that the host has moved the folder itself. The paths from which
@@ -445,7 +444,7 @@ fn empty(folder: &Path) -> io::Result<()> {
     let is_own = |name: &&String| {
         has_revocations(name)
             || WITHOUT_REVOCATIONS.contains(&name.trim_end_matches(".new"))
-            || GAP_MARKERS.iter().any(|start| name.starts_with(start))
+            || is_gap_marker(name)
     };
     list(folder)?.iter().filter(is_own).try_for_each(|name| fs::remove_file(folder.join(name)))
 }

@@ -5,7 +5,6 @@ import itertools
 import resource
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, STALE, YES, ProcessTest
 from test_full_phone import NO_BALLAST, TEAM, OnASmallDisk, where_it_may_mount
 from test_kept_in_repair import enroll
@@ -73,7 +72,6 @@ class NoFileCanBeMade(OnASmallDisk):
     def test_control_a_kill_without_a_free_block(self):
         self.assert_he_stays_out(takes_inodes=False)
 
-    @known_issue(6904, "the gap is forgotten")
     @where_it_may_mount
     def test_a_kill_without_a_free_block_or_inode(self):
         self.assert_he_stays_out(takes_inodes=True)

@@ -198,6 +198,29 @@ fn it_outlasts_a_power_cut_while_the_disk_is_full_to_the_last_byte() {
     }
 }
 
+/// Three keys fit in a file's name.
+#[test]
+fn more_carriers_than_a_disk_without_a_free_byte_can_name_cost_a_period_after_a_restart() {
+    for (count, expected) in [(3, None), (4, Some(Staleness::FactsMissed { peer: None }))] {
+        let net = Network::new();
+        let mut depot = Node::new(&net, 16, &[]);
+        let carriers = Vec::from_iter((17..17 + count).map(|team| Node::new(&net, team, &harmless(&net))));
+        depot.disk.fill_up();
+        carriers.iter().for_each(|carrier| _ = depot.meet(carrier));
+        depot.disk.make_room();
+        depot.restart();
+        for carrier in &carriers[1..] {
+            depot.meet(carrier);
+            assert!(matches!(refusal(&net, &depot), Some(Staleness::FactsMissed { .. })));
+        }
+        depot.meet(&carriers[0]);
+        assert_eq!(refusal(&net, &depot), expected);
+        net.clock.advance(period());
+        depot.meet(&carriers[0]);
+        assert_eq!(refusal(&net, &depot), None);
+    }
+}
+
 /// The carrier is told of the failing disk for revocations alone, and never sends the roster.
 #[test]
 fn a_disk_that_fails_among_revocations_opens_it_too() {
