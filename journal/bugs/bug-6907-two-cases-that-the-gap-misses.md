@@ -1,9 +1,20 @@
 # Bug 6907: two cases that the gap misses
 
-Status: open (wrong yes). A device's disk is full while a removal is on its way. Either `meetsync add` stops before the part of its file that has the removal, or the peer that held the removal back is restored from a backup before the two meet again. Once the device has room, it can allow the removed member. Repeat an `add` that has failed, and after a full disk let the device meet a well-informed one.
+Status: open (wrong yes). A device's disk is full while a removal is on its way. The peer that held the removal back is restored from a backup before the two meet again. Once the device has room, it can allow the removed member. After a full disk, let the device meet a well-informed one.
 
-**Found by** reading, while [the gap](../decisions/the-gap.md) was built and [checked](../checks/full-and-restored-disks.md). No fix bred it. Neither case has been reproduced, and no fix was tried.
+**Found by** reading, while [the gap](../decisions/the-gap.md) was built and [checked](../checks/full-and-restored-disks.md). No fix bred it.
 
-`add` stops at the first batch that fails, and says so. `import` had the same fault, and [now reads on](bug-6900-a-failed-import-passes-over-removals.md).
+## `add` stopped at the first error: fixed
+
+A real daemon whose writes failed was given two files, of which the second had a removal. `add` stopped after the first. Once the disk worked, and the daemon had met a witness that had not heard, it allowed the removed member.
+`Client::add_facts` had the same fault between its requests of 1 MB.
+
+`import` [already read on](bug-6900-a-failed-import-passes-over-removals.md). That logic has moved into the client library (`InParts`), where all three use it. It now also hands on notices, since each carries a revocation. `Device::add_facts` and the bindings take all their facts in one commit, and needed nothing.
+
+**Test.** `FailedAdd` in `test_removals_without_a_trace.py` failed without the fix.
+
+**Cost.** The teams whose rosters the input had are refused until it is added again, or for one period.
+
+## The restored carrier
 
 A carrier that was restored, or wiped and has caught up again, closes the gap by a complete meeting although it has lost the removal. Where it cannot notice its loss, that is limit C. Where it does notice, it is a form of [bug 6903](bug-6903-a-restored-store-forgets-removals.md).

@@ -24,7 +24,7 @@ These came from reading, before anything was built. Each amendment has a test in
 
 | attack | amendment |
 | --- | --- |
-| The disk is full to the last byte, so the note is not written, and the app is killed. | A cause that cannot be written is kept as the name of an empty file, which needs no block. |
+| The disk is full to the last byte, so the note is not written, and the app is killed. | A cause that cannot be written is kept in the name of an empty file, which needs no block. That file is [made in advance](../bugs/bug-6904-no-file-for-the-gap.md). |
 | A device also says "disk full" when it holds a revocation that it could not store. | That place notes the peer too. |
 | A meeting with a partial carrier is never exhaustive, so a depot would nearly always wait a day. | It is enough that all which both keep is agreed, outside full subtrees. |
 | One timer for all: a disk that fills daily would wait for a lost carrier for ever. | Each cause adds up its own time with room. |
@@ -67,8 +67,8 @@ Both of the simulator's judges demand the refusal, and an answer once the carrie
 ## What is left
 
 - **A carrier that has forgotten.** If it was wiped and has caught up again, or was restored whole, it cannot know what it held back. Its meeting closes the gap, which is limit C on that carrier. The rosters that the device has seen are still awaited by name.
-- **A disk that takes not even a file's name, and a kill before it works again.** Its bytes are then those of a device that has met nobody, which is limit A. An independent check found that this holds only if the disk takes no change at all: see [bug 6904](../bugs/bug-6904-no-file-for-the-gap.md).
-- **The part of a file that `add` never read.** It stops at the first batch that fails, and says so. `import` [goes on](../bugs/bug-6900-a-failed-import-passes-over-removals.md). The device is given nothing that shows whether more was to come.
+- **A disk that takes not even a rename, and a kill before it works again.** Its bytes are then those of a device that has met nobody, which is limit A. A disk that only makes no new file [is covered](../bugs/bug-6904-no-file-for-the-gap.md).
+- **What an app never hands in.** [`add`](../bugs/bug-6907-two-cases-that-the-gap-misses.md) and [`import`](../bugs/bug-6900-a-failed-import-passes-over-removals.md) read on after a disk's error. An app that divides its input itself must do the same, since the device is given nothing that shows whether more was to come.
 - **After one period** the device answers as its witnesses do, which is limit A.
 - **A wipe opens no gap,** although it loses more than any damage. It is limit C, and a day without answers after every wipe was judged too dear. An independent check did not uphold limit C while the second folder shows the loss: see [bug 6903](../bugs/bug-6903-a-restored-store-forgets-removals.md).
 

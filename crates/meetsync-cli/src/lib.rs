@@ -26,7 +26,7 @@ pub mod text;
 
 pub use address::{Address, AddressError, USUAL_PORT};
 pub use callsign::Callsign;
-pub use client::{Client, ClientError};
+pub use client::{Client, ClientError, InParts};
 pub use config::Config;
 pub use folder::{Credentials, DeviceFolder, FolderError};
 pub use meetsync_admin::labels;

@@ -5,6 +5,7 @@ mod admin;
 mod datagrams;
 mod fleet;
 mod http;
+mod in_parts;
 mod listing;
 
 use std::io;
@@ -16,13 +17,14 @@ use std::time::Duration;
 
 use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope};
 use meetsync::{Report, RevocationPlan};
-use meetsync_admin::{Audit, Explanation, fact_file};
+use meetsync_admin::{Audit, Explanation};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::api::{self, ApiError, ErrorBody, ErrorCode};
 use crate::folder::DeviceFolder;
 use http::{HttpConnection, HttpRequest};
+pub use in_parts::InParts;
 
 /// A large load goes in requests of about this size, so that the daemon's memory stays small.
 const BATCH_BYTES: usize = 1 << 20;
@@ -179,19 +181,10 @@ impl Client {
     }
 
     /// Adds any number of raw facts, in as many requests as it takes, and returns a result for each.
-    pub fn add_facts<F: AsRef<[u8]>>(&mut self, mut facts: &[F]) -> Result<Vec<api::FactResult>> {
-        let mut results = Vec::with_capacity(facts.len());
-        while !facts.is_empty() {
-            let mut bytes = 0;
-            let fits = facts.iter().take(api::MAX_FACTS).take_while(|fact| {
-                bytes += fact.as_ref().len();
-                bytes <= BATCH_BYTES
-            });
-            let (batch, rest) = facts.split_at(fits.count().max(1));
-            results.extend(self.add_file(&fact_file::encode(batch))?);
-            facts = rest;
-        }
-        Ok(results)
+    pub fn add_facts<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Result<Vec<api::FactResult>> {
+        let mut parts = InParts::default();
+        let results = parts.add_facts(self, facts)?;
+        parts.finish().map(|()| results)
     }
 
     /// Adds a fact file in one request, and so in one commit.

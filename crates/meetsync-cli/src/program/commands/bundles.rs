@@ -200,7 +200,7 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
         });
         vouchers.extend(taken?);
     }
-    if let Some(error) = importer.disk_error.take() {
+    if let Some(error) = importer.parts.disk_error.take() {
         unread.iter().for_each(|error| context.output.advise(error));
         return Err(error.into());
     }
@@ -317,7 +317,8 @@ fn import_one(
             }
             let before = importer.misgivings();
             importer.add_part(&part, &progress).map(|()| {
-                last = (importer.misgivings() == before && importer.disk_error.is_none()).then_some(hash)
+                last =
+                    (importer.misgivings() == before && importer.parts.disk_error.is_none()).then_some(hash)
             })
         })?;
         done += part.len() as u64;
@@ -333,7 +334,7 @@ fn import_one(
     let signer =
         reader.attestation().and_then(|(contents, voucher)| bundle::signer(network, &contents, &voucher));
     importer.finish_bundle(signer, &progress)?;
-    if importer.disk_error.is_some() {
+    if importer.parts.disk_error.is_some() {
         return Ok((None, next));
     }
     taken.finish();

@@ -11,9 +11,9 @@ use itertools::Itertools;
 use meetsync::Refusal;
 use meetsync::fact::{Body, Fact, FactId, FormatError, Key};
 use meetsync_admin::fact_file;
-use meetsync_cli::Client;
 use meetsync_cli::api::{FactResult, FactView, Fate};
 use meetsync_cli::folder::AtPath;
+use meetsync_cli::{Client, InParts};
 use serde::Serialize;
 use serde_json::json;
 
@@ -57,19 +57,22 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
     let sources: Vec<_> = files.iter().map(|path| open(path).at(path)).try_collect()?;
     let total_bytes = sources.iter().map(|(_, size)| size).sum();
     let mut client = context.client()?;
-    let mut summary = AddSummary::default();
+    let (mut summary, mut parts) = (AddSummary::default(), InParts::default());
     let progress = ProgressDisplay::start("Adding");
 
     let not_hex = FormatError::Malformed("it is not hex");
-    summary
-        .add(&mut client, hex.iter().map(|text| hex::decode(text).map_err(|_| not_hex.clone())).collect())?;
+    summary.add(
+        &mut client,
+        &mut parts,
+        hex.iter().map(|text| hex::decode(text).map_err(|_| not_hex.clone())).collect(),
+    )?;
     let mut done_bytes = 0;
     for ((mut source, _), path) in sources.into_iter().zip(files) {
         while let batch = read_batch(&mut source).at(path)?
             && !batch.is_empty()
         {
             done_bytes += batch.iter().flatten().map(|fact| fact_file::entry_bytes(fact) as u64).sum::<u64>();
-            summary.add(&mut client, batch)?;
+            summary.add(&mut client, &mut parts, batch)?;
             if total_bytes > 0 {
                 progress.set(done_bytes, total_bytes);
             }
@@ -77,13 +80,14 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
         }
     }
     drop(progress);
+    parts.finish()?;
     context.output.result(&summary, &summary.to_text())?;
     Ok(summary.exit())
 }
 
 impl AddSummary {
-    fn add(&mut self, client: &mut Client, entries: Vec<RawFact>) -> Result<()> {
-        let mut results = client.add_facts(&entries.iter().flatten().collect_vec())?.into_iter();
+    fn add(&mut self, client: &mut Client, parts: &mut InParts, entries: Vec<RawFact>) -> Result<()> {
+        let mut results = parts.add_facts(client, &entries.iter().flatten().collect_vec())?.into_iter();
         let results = entries.into_iter().map_while(|entry| match entry {
             Ok(_) => results.next(),
             Err(error) => Some(FactResult::unreadable(error)),
@@ -93,9 +97,10 @@ impl AddSummary {
     }
 
     /// Adds one part of a bundle, in one commit. Returns the keys that it has enrolled.
-    pub fn add_part(&mut self, client: &mut Client, part: &[u8]) -> Result<Vec<Key>> {
-        let results = client.add_file(part)?;
-        let stored = fact_file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
+    pub fn add_part(&mut self, client: &mut Client, parts: &mut InParts, part: &[u8]) -> Result<Vec<Key>> {
+        let (sent, results) = parts.add_file(client, part)?;
+        let stored =
+            fact_file::entries(&sent).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
         let mut enrolled = Vec::new();
         for fact in stored.flat_map(|(entry, _)| Fact::decode(entry?)) {
             // A revocation may come both alone and in its notice.

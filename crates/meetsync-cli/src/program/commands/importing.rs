@@ -12,8 +12,7 @@ use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Fact, Key, Role};
 use meetsync_admin::fact_file;
-use meetsync_cli::api::ErrorCode;
-use meetsync_cli::{Client, ClientError};
+use meetsync_cli::{Client, ClientError, InParts};
 
 use super::describe::count;
 use super::facts::AddSummary;
@@ -27,8 +26,7 @@ const MAX_WAITING_BYTES: usize = 4 << 20;
 pub struct Importer {
     pub client: Client,
     pub summary: AddSummary,
-    /// The first, with which the import is to end.
-    pub disk_error: Option<ClientError>,
+    pub parts: InParts,
     output: Output,
     /// The unknown keys whose revocations it has stored. `None` once the operator has agreed to any number.
     strays: Option<HashSet<Key>>,
@@ -52,7 +50,7 @@ impl Importer {
         Self {
             client,
             summary,
-            disk_error: None,
+            parts: InParts::default(),
             output,
             strays: (!yes).then(HashSet::new),
             waiting,
@@ -172,26 +170,8 @@ impl Importer {
         })
     }
 
-    /// A disk that has failed may still take revocations, so those go on. So do the facts that can change a roster: the
-    /// device awaits those that it has seen and declined.
     fn add(&mut self, file: &[u8]) -> Result<Vec<Key>> {
-        let goes_on = |fact: &&[u8]| {
-            Fact::decode(fact).is_ok_and(|fact| fact.as_revocation().is_some() || fact.can_change_a_roster())
-        };
-        let reduced = || fact_file::encode(fact_file::entries(file).flatten().filter(goes_on));
-        let reduced = self.disk_error.is_some().then(reduced);
-        match self.summary.add_part(&mut self.client, reduced.as_deref().unwrap_or(file)) {
-            Err(Failure::Client(error))
-                if matches!(
-                    error.code(),
-                    Some(ErrorCode::DiskFull | ErrorCode::Damaged | ErrorCode::Failed)
-                ) =>
-            {
-                self.disk_error.get_or_insert(error);
-                Ok(Vec::new())
-            }
-            added => added,
-        }
+        self.summary.add_part(&mut self.client, &mut self.parts, file)
     }
 
     fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {

@@ -44,6 +44,28 @@ class FailedImport(ProcessTest):
         self.assert_he_stays_out(new_admins=70)
 
 
+class FailedAdd(ProcessTest):
+    def test_a_removal_behind_the_file_that_failed_is_awaited(self):
+        root = self.founder().serve()
+        member, tablet, witness = (root.sponsor(name) for name in ("member", "tablet", "witness"))
+        root.ok("roster", "sign", "north", member.key, *SIGN)
+        tablet.serve(log="off", restore_signals=False).meet(root)
+        witness.serve().meet(root)
+        files = self.home / "first", self.home / "second"
+        root.ok("get", root.ok("roster", "sign", "south", member.key, *SIGN)["id"], "--out", files[0])
+        root.ok("get", root.ok("roster", "sign", "north", tablet.key, *SIGN)["id"], "--out", files[1])
+
+        def answer_after_add(expected_exit):
+            self.assertEqual(tablet.run("add", *files).returncode, expected_exit)
+            limit_files(tablet, resource.RLIM_INFINITY)
+            tablet.meet(root if expected_exit == YES else witness)
+            return tablet.run("check", member.key, "--team", "north").returncode
+
+        limit_files(tablet, 1)
+        self.assertEqual(answer_after_add(ERROR), STALE)
+        self.assertEqual(answer_after_add(YES), NO)
+
+
 class NoFileCanBeMade(OnASmallDisk):
     MOUNT = "mount -t tmpfs -o size=160m,nr_inodes=300 none disk"
 
