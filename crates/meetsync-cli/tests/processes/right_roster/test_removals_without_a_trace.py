@@ -75,13 +75,17 @@ class NoFileCanBeMade(OnASmallDisk):
         self.post(self.admin, "rosters", team=TEAM, members=[member], even_if_stale=True)
         self.admin.meet(self.root)
         self.meet(self.root)
-        self.post(self.admin, "rosters", team=TEAM, members=[], even_if_stale=True)
-        self.come_to_rest()
-        with contextlib.suppress(OSError):
-            for number in itertools.count() if takes_inodes else ():
-                (self.disk / f"photograph-{number}").touch()
-        self.take_every_free_byte()
-        self.assertEqual(self.meet(self.admin)["fault"], "disk")
+        # The file that takes the bytes needs an inode too.
+        (self.disk / "photographs").touch()
+        # The first meeting frees the room of the phone's note, in which the roster's name would fit.
+        for team, members in (f"{TEAM}-other", [member]), (TEAM, []):
+            self.post(self.admin, "rosters", team=team, members=members, even_if_stale=True)
+            self.come_to_rest()
+            with contextlib.suppress(OSError):
+                for number in itertools.count() if takes_inodes else ():
+                    (self.disk / f"photograph-{number}").touch()
+            self.take_every_free_byte()
+            self.assertEqual(self.meet(self.admin)["fault"], "disk")
         self.phone.daemon.kill()
         self.phone.daemon.wait()
         for file in self.disk.glob("photograph*"):
