@@ -126,4 +126,23 @@ For the same reason, over 64 sponsors still merge into a wait that ends by time,
 **Tests.** `nor_beyond_the_room_for_quiet_revocations` has lost its mark. `more_revocations_than_a_full_subtree_has_room_for_…` demanded that the wait ends by time, and now demands that it does not, and that the operator's word ends it.
 The marked test for a key under another sponsor now counts under [bug 13](bug-13-revocations-left-behind.md).
 
-**Open.** A carrier that is full itself, and has too many to name, sends only eight. The device then has only its word for the rest, and that wait ends by time. Fetching more might end this too, and was not built. The marked test is `nor_if_a_full_carrier_has_too_many_to_name`.
+**Open.** A carrier that is full itself, and has too many to name, sends only eight. The device then has only its word for the rest, and that wait ends by time. The marked test is `nor_if_a_full_carrier_has_too_many_to_name`.
+
+## An attempt to fetch the unnamed revocations
+
+**Not fixed, and not shown to be forced.** [The patch](bug-03-searching-a-full-subtree.patch) has the side that is full search the marks that an account leaves unnamed, as a side with room does. It wants about 513 in a meeting: 256 become quiet revocations, 256 are awaited by name, and one more makes the wait last for the whole sponsor. From then on it asks for none there. The carrier sends them as it sends the answers to probes. The wire is unchanged.
+
+**Result.** The marked test passes. With the search over devices alone, 11 of the other 12 tests in `left_behind.rs` pass. With subkeys too (`BOTH` in the patch), 34 of the 35 others that were run in `no_room/` pass.
+The one that fails is `a_wait_that_lasts_stops_no_key_that_is_not_revoked`. It counts on the carrier's 300 not crossing. Once they do, 344 have no place, which is over 256, and the admin's new key waits. That follows today's rule, so the test would need other numbers.
+
+**Why it was not kept.** These come from reading. The tests of floods were not run on the patch.
+
+- **The same junk would cross in every meeting.** A list of marks has hashes of whole chains, and the device keeps only a revocation or eight bytes of a key. So it cannot tell which marks it has fetched before. A thief that revokes between 257 and 512 keys never makes the wait last, and costs each meeting of two full devices all of them.
+- **That junk would go first.** Only the answers to probes enter a subtree that is full at the peer, and those are sent early.
+- **A thief could cost answers.** A meeting that is cut while the search is open is still surveying. With room the search gains from each meeting, and without room it does not.
+- **`junk_that_was_declined_is_not_sent_again` allows 20 KB** for each meeting of two devices that are full of a thief's 300 revoked subkeys, the first included. Sending 257 [took 162 KB](#beyond-a-full-subtrees-list).
+
+**What is forced.** The carrier's word cannot start a wait that lasts, since [a liar gives the same word](#why-the-wait-still-ends-by-time). So each key needs its own revocation, or its sponsor's wait needs a proof. 300 signatures alone are 19,200 bytes. A link that carries less than either, from a carrier that is never met again, leaves the two histories alike, and no device can be right in both.
+The marked test has a link without a limit, so that argument does not cover it. It does show that the marked test, if it had subkeys, and the 20 KB for a *first* meeting cannot both hold.
+
+**What a fix needs.** A list of keys in place of marks, as a new optional message, so that the device asks only for those that it neither holds nor awaits by a lasting name. Those must be sent last, and the search must not count as surveying, since the wait covers it. Each piece of junk would then cross once, and the test of junk would have to allow that once.

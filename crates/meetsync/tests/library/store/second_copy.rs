@@ -240,11 +240,11 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
     (devices, facts)
 }
 
-/// The files of the copy itself. The home and the acknowledgement lie beside them, and never change their sizes.
+/// The files of the copy itself. The home, the acknowledgement and the marker of the gap lie beside them, and never change their sizes.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
     tamper::contents(disk)
         .into_iter()
-        .filter(|(name, _)| !name.starts_with("home-") && name != "acknowledged")
+        .filter(|(name, _)| !name.starts_with("home-") && !["acknowledged", "gap-saved"].contains(&&**name))
 }
 
 fn file_of(disk: &dyn Disk) -> (String, Vec<u8>) {
