@@ -1,4 +1,4 @@
-"""What backlogs, meetings, starts, questions and jobs on a whole store cost."""
+"""What backlogs, starts, questions and jobs on a whole store cost."""
 
 import re
 import subprocess
@@ -12,7 +12,7 @@ from figures import AGES, DIFFERENCES, UNITS, WAYS
 from revocations import revoke, victims
 from stage import WEEK, Rows, Stage, latest_facts, phone
 
-MEETINGS, STARTS = 21, 5
+STATUSES, STARTS = 21, 5
 # After this long without work a device counts as idle: its pool lets spare threads go.
 WIND_DOWN_S = 11
 
@@ -36,31 +36,18 @@ def week(stage: Stage) -> Rows:
     yield "idle.mib", max(device.private_mib() for device in [ahead, *takers])
 
 
-def meetings(stage: Stage) -> Rows:
-    """The costs include the maintenance that follows."""
-    sizes = [0, 30, 300]
-    source, giver, taker = stage.lay_out([phone(2), phone(1), phone(0)], MEETINGS * sum(sizes))
-    facts = latest_facts(source.start(stage.far), MEETINGS * sum(sizes))
-    pair = [giver.start(stage.far, stage.flash(0)), taker.start(stage.near, stage.flash(0))]
-    taker.settle()
-    yield "disk.bytes", taker.disk_bytes() / taker.ask("status")["facts"]
-    for size in sizes:
-        cpu, syncs, status = [], [], []
-        for _ in range(MEETINGS):
-            ids, cursor = giver.add(list(islice(facts, size))), taker.cursor()
-            began = time.monotonic()
-            giver.ask("status")
-            status.append((time.monotonic() - began) * 1e3)
-            for device in pair:
-                device.settle()
-            cpu_before, syncs_before = sum(map(Device.cpu_ms, pair)), sum(map(Device.syncs, pair))
-            taker.meet(giver)
-            cpu.append(sum(map(Device.settle, pair)) - cpu_before)
-            syncs.append(sum(map(Device.syncs, pair)) - syncs_before)
-            taker.confirm(cursor, ids)
-        yield f"meeting-{size}.cpu-ms", median(cpu)
-    yield "meeting-300.fsyncs", median(syncs)
-    yield "status.ms", median(status)
+def disk_and_status(stage: Stage) -> Rows:
+    source, device = stage.lay_out([phone(1), phone(0)], STATUSES * 300)
+    facts, samples = latest_facts(source.start(stage.far), STATUSES * 300), []
+    device.start(stage.near).settle()
+    yield "disk.bytes", device.disk_bytes() / device.ask("status")["facts"]
+    for _ in range(STATUSES):
+        device.add(list(islice(facts, 300)))
+        began = time.monotonic()
+        device.ask("status")
+        samples.append((time.monotonic() - began) * 1e3)
+        device.settle()
+    yield "status.ms", median(samples)
 
 
 def start(stage: Stage) -> Rows:
@@ -97,12 +84,6 @@ def questions(stage: Stage) -> Rows:
     rows = stage.costs("--only", "questions")
     yield "question.library-us", rows["question, any team: median µs"]
     yield "question.api-us", rows["question, by the local API: mean µs"]
-
-
-def depot(stage: Stage) -> Rows:
-    rows = stage.costs("--only", "depot", "--seconds", "3")
-    yield "depot.rate", rows["depot, all at once: meetings a second"]
-    yield "depot.cpu-ms", rows["depot, all at once: CPU ms a meeting"]
 
 
 def negentropy(stage: Stage) -> Rows:

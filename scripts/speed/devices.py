@@ -158,14 +158,6 @@ class Device:
         require(ctypes.CDLL(None).clock_getcpuclockid(self.pid, ctypes.byref(clock)) == 0, "a device is down")
         return time.clock_gettime(clock.value) * 1e3
 
-    def syncs(self) -> int:
-        """So far, if it was started with the lab's flash."""
-        for file in Path(f"/proc/{self.pid}/fd").iterdir():
-            with suppress(FileNotFoundError):
-                if os.readlink(file).startswith("/memfd:syncs"):
-                    return file.stat().st_size
-        raise Failure("the lab's flash was not preloaded")
-
     def private_mib(self) -> float:
         status = proc_numbers(self.pid, "status")
         return (status["RssAnon"] + status["VmSwap"]) / 1024

@@ -17,9 +17,10 @@ from pathlib import Path
 from typing import Any
 
 import costs
+import meetings
 import revocations
 from figures import BASELINE, BY_NAME, judged
-from stage import COMPARE, SMALL_WORLD, Rows, Stage, phone
+from stage import COMPARE, HOME, SMALL_WORLD, Rows, Stage, phone
 
 # The cores that it wants, and what measures it.
 Group = tuple[int, Callable[[Stage], Rows]]
@@ -36,14 +37,12 @@ ROUNDS: dict[str, dict[str, Group]] = {
     },
     "everyday": {
         "week": (6, costs.week),
-        "cpu": (6, costs.meetings),
+        "disk": (6, costs.disk_and_status),
         "start": (6, costs.start),
         "questions": (2, costs.questions),
     },
     "crowds": {
         "crowd": (16, revocations.crowd),
-        "depot": (12, costs.depot),
-        "many": (4, revocations.many),
         "negentropy": (8, costs.negentropy),
         "restart": (6, revocations.after_a_start),
     },
@@ -52,7 +51,6 @@ ROUNDS: dict[str, dict[str, Group]] = {
         "harder": (10, partial(revocations.play, name="harder-floods")),
         "behind": (4, partial(revocations.play, name="week-behind")),
         "merge": (6, revocations.during_a_merge),
-        "backlog": (6, revocations.during_a_backlog),
     },
     "whole": {
         "bundle": (4, costs.bundle),
@@ -158,7 +156,25 @@ def measure(checkout: Path, facts: int, only: list[str], commit: str, machine: s
         for record in side_by_side(checkout, facts, chosen):
             tell(record)
             has_passed &= not record["failure"]
-            if file:
-                with file.open("a") as lines:
-                    print(json.dumps({"commit": commit, "machine": machine, "facts": facts} | record), file=lines)
+            keep(file, {"commit": commit, "machine": machine, "facts": facts} | record)
     return has_passed
+
+
+def keep(file: Path | None, record: Record) -> None:
+    if file:
+        with file.open("a") as lines:
+            print(json.dumps(record), file=lines)
+
+
+def measure_meetings(setting: meetings.Setting, facts: int, only: list[str], labels: Record, file: Path | None) -> bool:
+    """Returns whether every answer was right. With no row to measure it only makes the worlds."""
+    rounds = setting.rounds(only) if only else [{"worlds": (sys.maxsize, setting.make_worlds)}]
+    records, began = [], time.monotonic()
+    for groups in rounds:
+        for record in side_by_side(HOME, facts, groups):
+            tell(record)
+            keep(file, labels | {"facts": facts, "seed": setting.seed} | record)
+            records.append(record)
+    if only:
+        print("\n" + meetings.summary(setting, records, time.monotonic() - began))
+    return not any(record["failure"] for record in records)

@@ -3,7 +3,6 @@
 import json
 import math
 import re
-import select
 import subprocess
 import time
 from collections.abc import Iterator
@@ -35,11 +34,6 @@ def play(stage: Stage, name: str, fsync_ms: int = 0) -> Rows:
         yield f"{row}.idle-bytes", figures["idle B"]
     violations = list(COMPARE["violations"](run))
     require(not violations, f"{len(violations)} VIOLATIONS: {violations[:1]}")
-
-
-def many(stage: Stage) -> Rows:
-    for count in [25, 200, 300]:
-        yield from play(stage, f"revoked-{count}")
 
 
 def worst_flood(stage: Stage) -> Rows:
@@ -155,30 +149,6 @@ def during_a_merge(stage: Stage) -> Rows:
         taker.settle()
     require(samples, "the index was never merged")
     yield "during-a-merge", Spread(samples)
-
-
-def during_a_backlog(stage: Stage) -> Rows:
-    """Up to ten calls to each of three takers, while it takes a week from another peer with no link to slow that."""
-    ahead, *others = stage.lay_out([phone(0), "c1", phone(4), "c2", phone(5), "c3", phone(6)], WEEK, age_days=7)
-    ahead.start(stage.far).settle()
-    samples = []
-    for region, (carrier, taker) in enumerate(zip(others[::2], others[1::2], strict=True), 1):
-        keys = victims(carrier.start(stage.far), f"r{region}")
-        taker.start(stage.near).meet(carrier)
-        taker.settle()
-        backlog = taker.dial(ahead.address)
-        for key in islice(keys, 10):
-            time.sleep(0.2)
-            carried = revoke(carrier, key)
-            if select.select([backlog.sock], [], [], 0)[0]:
-                break
-            samples += deliver([carried], taker)
-        report = backlog.answer()
-        require(report["outcome"] == "complete", f"a backlog's meeting was {report['outcome']}: {report.get('reason')}")
-        carrier.stop()
-        taker.stop()
-    require(samples, "no backlog lasted until a call")
-    yield "during-a-backlog", Spread(samples)
 
 
 def crowd(stage: Stage) -> Rows:

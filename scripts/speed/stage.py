@@ -74,16 +74,16 @@ class Stage:
         wrapper.chmod(0o700)
         return wrapper
 
-    def lab(self, *arguments: object, program: Path | None = None) -> str:
+    def lab(self, *arguments: object, lab: Path | None = None, program: Path | None = None) -> str:
         """Returns what it printed. Violations are left for the caller to read from the history."""
-        command = [self.program("meetsync-lab"), *arguments, "--cache", self.work, "--meetsync", program or self.program()]
+        command = [lab or self.program("meetsync-lab"), *arguments, "--cache", self.work, "--meetsync", program or self.program()]
         done = subprocess.run([*map(str, command)], capture_output=True, text=True)
         require(done.returncode in (0, 1), done.stderr.strip().rpartition("\n")[2])
         return done.stdout
 
-    def bench(self, *arguments: str) -> dict[str, dict[str, float | None]]:
+    def bench(self, *arguments: object, lab: Path | None = None, program: Path | None = None) -> dict[str, dict[str, float | None]]:
         """A benchmark's table, by row and column."""
-        text = self.lab("bench", *arguments, "--facts", self.facts, "--out", self.out)
+        text = self.lab("bench", *arguments, "--facts", self.facts, "--out", self.out, lab=lab, program=program)
         # The last column has the lab's own targets.
         head, *rows = ([cell.strip() for cell in line.split("|")[1:-2]] for line in text.splitlines() if line.startswith("| "))
         figures = {row[0]: [None if cell == "-" else float(cell.replace(",", "")) for cell in row[1:]] for row in rows}

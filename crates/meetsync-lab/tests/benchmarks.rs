@@ -32,8 +32,24 @@ fn answers_are_right_beside_revoked_keys() {
 
 #[test]
 fn costs_are_measured() {
-    let table = bench("costs --facts 2000 --only disk,questions,depot --peers 2 --seconds 1");
-    assert!(table.contains("lifelike") && table.contains("depot, in time"), "{table}");
+    let table = bench("costs --facts 2000 --only disk,questions");
+    assert!(table.contains("lifelike") && table.contains("question, any team"), "{table}");
+}
+
+#[test]
+fn revocations_are_timed_beside_thieves() {
+    let table = bench("meetings keys-25-thieves --facts 4000 --meetings 4");
+    assert!(table.contains("| slowest") && table.contains("members refused"), "{table}");
+}
+
+#[test]
+fn what_meetings_cost_is_measured() {
+    for (row, figure) in
+        [("cost-30", "| syncs"), ("depot --pairs 2", "meetings a second"), ("airtime", "thief's share")]
+    {
+        let table = bench(&format!("meetings {row} --facts 2000 --meetings 1"));
+        assert!(table.contains(figure), "{table}");
+    }
 }
 
 #[test]

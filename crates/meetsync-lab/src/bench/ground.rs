@@ -61,7 +61,6 @@ impl Ground {
     }
 
     /// Everyday facts that name none of those made before, so that a device with only the world can take them.
-    #[cfg(feature = "rivals")]
     pub fn churn_apart(&mut self, dates: &[Date]) -> Batch {
         self.filler.forget_new_subkeys();
         self.churn_on(dates)
@@ -110,6 +109,11 @@ impl Ground {
 }
 
 impl Batch {
+    pub fn append(&mut self, other: Self) {
+        self.facts |= other.facts;
+        self.bytes.extend(other.bytes);
+    }
+
     pub fn decode(&self) -> Result<Vec<Fact>> {
         self.bytes.iter().map(|bytes| Ok(Fact::decode(bytes)?)).collect()
     }

@@ -3,10 +3,12 @@
 //! A wrong answer is an error. A missed target is not: it is a row that says so.
 
 mod budget;
+mod build;
 mod catch_up;
 mod costs;
 mod embedded;
 mod ground;
+mod meetings;
 mod phone;
 mod refusals;
 mod revoked;
@@ -35,8 +37,10 @@ pub enum Benchmark {
     Budget(budget::Args),
     /// A large backlog on a fast link, against bare signature checking on the same cores
     CatchUp(catch_up::Args),
-    /// What a device costs to keep: its disk, a month's writes to it, a question, and a depot's core
+    /// What a device costs to keep: its disk, a month's writes to it, and a question
     Costs(costs::Args),
+    /// One figure of meetings on the standard link, between any two builds: a revocation's round trips, or a cost
+    Meetings(meetings::Args),
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
     /// Everyday work beside 10,000 revoked keys, and revoking a key that has 100,000 enrollments
@@ -74,6 +78,7 @@ impl Bench {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Costs(args) => costs::run(self, args)?,
+            Benchmark::Meetings(args) => meetings::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
             Benchmark::Revoked(args) => revoked::run(self, args)?,
             Benchmark::Refusals(args) => refusals::run(self.seed, args)?,

@@ -10,6 +10,7 @@ use meetsync_cli::api::Fate;
 use meetsync_cli::{Client, Config, DeviceFolder};
 
 use super::Bench;
+use super::build::Build;
 use super::ground::{Batch, Ground};
 use super::usage::Usage;
 use crate::catalog::{CHARTER, FactSet, set_of};
@@ -32,11 +33,21 @@ pub struct Phone {
 impl Phone {
     /// A running device that holds the world, and its own chain.
     pub fn provisioned(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
-        let mut phone = Self::start(bench, ground, who, true)?;
-        (phone.held, phone.cursor) = (set_of(0..ground.world.end), phone.client.status()?.device.cursor);
-        phone.held.extend(ground.catalog.path(who.enrollment));
-        phone.confirm(ground, &FactSet::new())?;
-        Ok(phone)
+        Self::start(bench, ground, who, true)?.holding_the_world(ground, who)
+    }
+
+    /// The same for any build, since it is laid out by that build's own commands.
+    pub fn of_build(build: &Build, bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
+        let daemon = bench.site.daemon(&bench.new_name());
+        build.lay_out(&daemon, ground, who)?;
+        Self::started(daemon)?.holding_the_world(ground, who)
+    }
+
+    fn holding_the_world(mut self, ground: &Ground, who: Member) -> Result<Self> {
+        (self.held, self.cursor) = (set_of(0..ground.world.end), self.client.status()?.device.cursor);
+        self.held.extend(ground.catalog.path(who.enrollment));
+        self.confirm(ground, &FactSet::new())?;
+        Ok(self)
     }
 
     /// A running device that holds only its own chain.
@@ -57,6 +68,10 @@ impl Phone {
         if has_world {
             folder.declared_current(&config)?;
         }
+        Self::started(daemon)
+    }
+
+    fn started(daemon: Daemon) -> Result<Self> {
         let client = daemon.client().with_timeout(PATIENCE);
         let phone = Self { daemon, client, held: FactSet::from([CHARTER]), cursor: 0 };
         phone.restart()?;
@@ -123,16 +138,23 @@ impl Phone {
     pub fn gains(&mut self, ground: &Ground) -> Result<FactSet> {
         let mut new = FactSet::new();
         loop {
-            let page = self.client.arrivals(self.cursor, Duration::ZERO)?;
-            if page.ids.is_empty() {
-                self.held |= &new;
+            let (page, _) = self.next_page(ground, Duration::ZERO)?;
+            if page.is_empty() {
                 return Ok(new);
             }
-            for id in &page.ids {
-                new.insert(ground.catalog.find(id).context("a node holds a fact that nobody signed")?);
-            }
-            self.cursor = page.next;
+            new |= page;
         }
+    }
+
+    /// The next page of its feed, which is empty if nothing comes within `wait`, and when that was received.
+    pub fn next_page(&mut self, ground: &Ground, wait: Duration) -> Result<(FactSet, Instant)> {
+        let page = self.client.arrivals(self.cursor, wait)?;
+        let at = Instant::now();
+        let new: Option<FactSet> = page.ids.iter().map(|id| ground.catalog.find(id)).collect();
+        let new = new.context("a node holds a fact that nobody signed")?;
+        self.held |= &new;
+        self.cursor = page.next;
+        Ok((new, at))
     }
 
     /// An unshaped meeting that may end in any way, and is cut after `limit`.
@@ -162,7 +184,6 @@ impl Phone {
 }
 
 /// A complete meeting over a shaped link.
-#[cfg_attr(not(feature = "rivals"), expect(dead_code, reason = "only the comparison times its calls"))]
 pub struct CompleteCall {
     pub up: Instant,
     pub traffic: Traffic,

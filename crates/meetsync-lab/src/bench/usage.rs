@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::time::{ClockId, clock_getcpuclockid};
 use procfs::process::Process;
 use procfs::{Current, LoadAverage};
@@ -52,6 +52,17 @@ impl Usage {
             written_mib: io.wchar as f64 / MIB,
         })
     }
+}
+
+/// How many syncs a process has made, if it runs on the lab's [flash](crate::processes::Flash).
+pub fn syncs(pid: u32) -> Result<u64> {
+    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let path = entry?.path();
+        if fs::read_link(&path).is_ok_and(|target| target.to_string_lossy().starts_with("/memfd:syncs")) {
+            return Ok(fs::metadata(path)?.len());
+        }
+    }
+    bail!("the lab's flash was not preloaded")
 }
 
 /// What some work on one thread took.

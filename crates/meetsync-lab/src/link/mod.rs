@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
 use buffers::BufferedRadio;
-pub use call::{Call, dial};
+pub use call::{Call, dial, dial_until};
 pub use lend::lend;
 
 /// How long the nodes get, after a cut, to store what had crossed and to hang up.
@@ -130,7 +130,17 @@ impl Link {
 impl Connection {
     /// Carries bytes until both have hung up, or cuts the link `limit` after it came up. Returns once the
     /// nodes that are `awake` have closed their ends, so that they are done with what they got.
-    pub fn carry(mut self, limit: Duration, awake: [bool; 2]) -> io::Result<Traffic> {
+    pub fn carry(self, limit: Duration, awake: [bool; 2]) -> io::Result<Traffic> {
+        self.carry_until(limit, awake, || false)
+    }
+
+    /// As [`Self::carry`], but it also cuts the link at the first packet after the caller `has_seen_enough`.
+    pub fn carry_until(
+        mut self,
+        limit: Duration,
+        awake: [bool; 2],
+        has_seen_enough: impl Fn() -> bool,
+    ) -> io::Result<Traffic> {
         let cut = self.up + limit;
         let (mut buffer, mut progress) = (vec![0; 1 << 16], Vec::<(Duration, u64)>::new());
         loop {
@@ -146,7 +156,7 @@ impl Connection {
                 progress.push((now - self.up, crossed));
             }
             let has_hung_up = self.radio.has_ended(0) && self.radio.has_ended(1);
-            if has_hung_up || now == cut {
+            if has_hung_up || now == cut || has_seen_enough() {
                 let traffic = Traffic {
                     bytes: self.radio.carried(),
                     lasted: now - self.up,

@@ -55,6 +55,11 @@ impl Sandbox {
         Ok(Arc::new(Self { program, folder, logs, watchdog }))
     }
 
+    /// What its nodes run, unless they are given another.
+    pub fn program(&self) -> &Program {
+        &self.program
+    }
+
     /// What is put here goes with the sandbox.
     pub fn folder(&self) -> &Path {
         &self.folder

@@ -14,7 +14,8 @@ use meetsync::store::Snapshot;
 use meetsync_cli::Config;
 
 use super::layout::{self, SECOND_FOLDER};
-use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
+use super::template::Template;
+use crate::catalog::{CHARTER, Catalog, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Program, Sandbox};
 use crate::script::{Kind, Script};
 use crate::world::credentials;
@@ -56,7 +57,7 @@ pub fn reach(script: &Script, share: Option<&FactSet>) -> FactRef {
 
 /// A root's device, which takes the facts and the snapshots. It is handled as a user would, so it can be of any release.
 pub struct Source<'a> {
-    script: &'a Script,
+    catalog: &'a Catalog,
     config: &'a Config,
     program: &'a Program,
     daemon: Daemon,
@@ -65,14 +66,28 @@ pub struct Source<'a> {
 impl<'a> Source<'a> {
     pub fn new(
         name: &str,
-        script: &'a Script,
+        catalog: &'a Catalog,
         config: &'a Config,
         program: &'a Program,
         sandbox: &Arc<Sandbox>,
     ) -> Self {
         let daemon = sandbox.daemon(name);
         daemon.install(program.clone().on_flash(None));
-        Self { script, config, program, daemon }
+        Self { catalog, config, program, daemon }
+    }
+
+    /// `snapshot` as a store that devices of its program can share. It fails if the program cannot open that, as an
+    /// earlier release cannot open a later format.
+    pub fn template(&self, snapshot: &Path) -> Result<Template> {
+        let provision = || {
+            self.create_folder()?;
+            layout::provision(&self.daemon, snapshot)
+        };
+        let opened = Template::of(snapshot, &self.daemon, provision).and_then(|template| {
+            self.create_folder()?;
+            layout::from_template(&self.daemon, &template).map(|()| template)
+        });
+        self.remove().and(opened)
     }
 
     /// The world as its program stores it. It is made once, beside `ours`.
@@ -95,14 +110,14 @@ impl<'a> Source<'a> {
     }
 
     /// For nodes of one `kind`, with these `reaches`.
-    pub fn bases(&self, kind: Kind, world: &Path, reaches: Vec<FactRef>) -> Result<Bases> {
-        let (mut bases, mut held) = (Vec::new(), self.script.world.end);
+    pub fn bases(&self, script: &Script, kind: Kind, world: &Path, reaches: Vec<FactRef>) -> Result<Bases> {
+        let (mut bases, mut held) = (Vec::new(), script.world.end);
         self.start(Some(world))?;
         for facts in stops(reaches, held, (held / READS_PER_VERIFICATION).max(LEAST_WORTH)) {
             let folder = self.daemon.folder.path().with_extension(facts.to_string());
             let (mut snapshot, second_folder) = (world.to_owned(), folder.join(SECOND_FOLDER));
-            let kept = self.script.kept_by(kind, set_of(held..facts));
-            self.take(kept.iter().map(|fact| self.script.bytes(fact)))?;
+            let kept = script.kept_by(kind, set_of(held..facts));
+            self.take(kept.iter().map(|fact| script.bytes(fact)))?;
             copy_folder(&self.daemon.folder.path().join(SECOND_FOLDER), &second_folder)?;
             if std::mem::replace(&mut held, facts) < facts || !kind.is_whole() {
                 snapshot = folder.join("snapshot");
@@ -113,10 +128,18 @@ impl<'a> Source<'a> {
         self.remove().map(|()| Bases(bases))
     }
 
-    fn start(&self, snapshot: Option<&Path>) -> Result<()> {
-        let catalog = &self.script.catalog;
+    fn create_folder(&self) -> Result<()> {
+        let catalog = self.catalog;
         let (secret, credentials) = (catalog.keys.secret(KeyRef::ROOTS[0]), credentials(catalog, CHARTER)?);
-        layout::by_commands(&self.daemon, &secret, &credentials, self.config, snapshot)?;
+        layout::for_any_release(&self.daemon, &secret, &credentials, self.config)
+    }
+
+    fn start(&self, snapshot: Option<&Path>) -> Result<()> {
+        self.create_folder()?;
+        if let Some(snapshot) = snapshot {
+            layout::provision(&self.daemon, snapshot)?;
+            layout::declare_current(&self.daemon)?;
+        }
         self.daemon.start()?;
         self.daemon.address().map(drop).with_context(|| format!("see {}", self.daemon.log.display()))
     }

@@ -11,31 +11,48 @@ use meetsync::{Device, Platform};
 use meetsync_cli::folder::CONFIG;
 use meetsync_cli::{Config, Credentials, DeviceFolder};
 
+use super::template::{Template, note_a_recent_scrub};
 use crate::processes::Daemon;
 
 pub const SECOND_FOLDER: &str = "store.revocations";
 
-/// As a user would, with the node's own program, which may be of an earlier release.
-pub fn by_commands(
+/// A folder with no store, and only those settings that an earlier release knows.
+pub fn for_any_release(
     daemon: &Daemon,
     secret: &SecretKey,
     credentials: &Credentials,
     config: &Config,
-    snapshot: Option<&Path>,
 ) -> Result<()> {
     let folder = DeviceFolder::create(daemon.folder.path(), secret, credentials, config, None)?;
-    // An earlier release refuses a setting that it does not know.
     let mut file = File::create(folder.path().join(CONFIG))?;
     writeln!(file, "listen = \"{}\"\nstale_after = \"{}ms\"", config.listen, config.stale_after.as_millis())?;
     if !config.keep.is_empty() {
         writeln!(file, "keep = {}", serde_json::to_string(&config.keep)?)?;
     }
-    file.sync_all()?;
-    if let Some(snapshot) = snapshot {
-        daemon.run("provision", &["--same-machine".as_ref(), snapshot.as_ref()])?;
-        daemon.run("declare-current", &["--yes".as_ref()])?;
-    }
-    Ok(())
+    Ok(file.sync_all()?)
+}
+
+/// For a node that runs this release from now on. Many nodes share one disk, and a ballast takes 96 MiB of it.
+pub fn without_ballast(daemon: &Daemon) -> Result<()> {
+    let mut file = File::options().append(true).open(daemon.folder.path().join(CONFIG))?;
+    writeln!(file, "disk_ballast_bytes = 0")?;
+    Ok(file.sync_all()?)
+}
+
+/// As a user would, with the node's own program.
+pub fn provision(daemon: &Daemon, snapshot: &Path) -> Result<()> {
+    daemon.run("provision", &["--same-machine".as_ref(), snapshot.as_ref()])
+}
+
+pub fn declare_current(daemon: &Daemon) -> Result<()> {
+    daemon.run("declare-current", &["--yes".as_ref()])
+}
+
+/// Gives a node that has no store yet that of `template`, as if it had been running on it.
+pub fn from_template(daemon: &Daemon, template: &Template) -> Result<()> {
+    template.share_with(daemon.folder.path())?;
+    note_a_recent_scrub(daemon.folder.path())?;
+    declare_current(daemon)
 }
 
 /// For one of thousands on a disk. Besides the snapshot it shares the second copy in `second_folder`, and the room of its

@@ -7,7 +7,7 @@
 
 mod answering;
 mod audit;
-mod bases;
+pub(crate) mod bases;
 mod by_clock;
 mod control;
 mod feed;
@@ -15,13 +15,14 @@ mod give;
 mod hosts;
 mod in_order;
 mod journal;
-mod layout;
+pub(crate) mod layout;
 mod machine;
 mod meet;
 mod node;
 mod provisioning;
 mod questions;
 mod remote;
+pub(crate) mod template;
 #[cfg(test)]
 mod tests;
 mod upgrade;

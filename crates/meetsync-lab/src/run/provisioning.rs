@@ -39,11 +39,13 @@ impl Part<'_> {
             Some(scope) => format!("source {}", &self.script.catalog[scope]),
             None => format!("source {kind:?}").to_lowercase(),
         };
-        let source = Source::new(&name, &self.script, &config, program, &self.sandbox);
+        let source = Source::new(&name, &self.script.catalog, &config, program, &self.sandbox);
         match kind {
-            Kind::Earlier => source.bases(kind, &source.own_world(&self.snapshot)?, reaches),
-            Kind::Partial(_) => source.bases(kind, &self.snapshot, reaches),
-            Kind::Usual if self.timetable.is_some() => source.bases(kind, &self.snapshot, reaches),
+            Kind::Earlier => source.bases(&self.script, kind, &source.own_world(&self.snapshot)?, reaches),
+            Kind::Partial(_) => source.bases(&self.script, kind, &self.snapshot, reaches),
+            Kind::Usual if self.timetable.is_some() => {
+                source.bases(&self.script, kind, &self.snapshot, reaches)
+            }
             Kind::Usual | Kind::New => Ok(Bases::only_the_world(&self.script, &self.snapshot)),
         }
     }
@@ -66,7 +68,9 @@ impl Part<'_> {
             return layout::joined(path, secret, credentials, config);
         }
         if kind == Kind::Earlier {
-            return layout::by_commands(&node.daemon, secret, credentials, config, Some(snapshot));
+            layout::for_any_release(&node.daemon, secret, credentials, config)?;
+            layout::provision(&node.daemon, snapshot)?;
+            return layout::declare_current(&node.daemon);
         }
         if let Some(second_folder) = second_folder {
             return layout::sharing(path, secret, credentials, config, snapshot, second_folder);

@@ -1,6 +1,5 @@
-//! What a device costs to keep. `scripts/speed` finds the rows of the depot and of questions by their names.
+//! What a device costs to keep. `scripts/speed` finds the rows of questions by their names.
 
-mod depot;
 mod month;
 mod questions;
 
@@ -21,17 +20,11 @@ pub struct Args {
     #[arg(long, default_value_t = 3_000_000)]
     facts: u32,
     /// The parts to run
-    #[arg(long, value_delimiter = ',', default_value = "disk,questions,depot,month")]
+    #[arg(long, value_delimiter = ',', default_value = "disk,questions,month")]
     only: Vec<Part>,
     /// The length of the month
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
-    /// How many peers queue at the depot
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=300))]
-    peers: u32,
-    /// How long each load on the depot is watched
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
-    seconds: u32,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -39,7 +32,6 @@ enum Part {
     /// A store as it is provisioned, in the world of the scenarios and in a lifelike one
     Disk,
     Questions,
-    Depot,
     Month,
 }
 
@@ -58,7 +50,6 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
                 }
             }
             Part::Questions => questions::measure(bench, args, &mut table)?,
-            Part::Depot => depot::measure(bench, args, &mut table)?,
             Part::Month => month::measure(bench, args, &mut table)?,
         }
     }

@@ -31,7 +31,6 @@ pub struct Visitor {
     /// What it is still to bring.
     pub facts: VecDeque<Vec<u8>>,
     pub revocations: VecDeque<Vec<u8>>,
-    pub last_turn: Instant,
     phone: Phone,
     feed: Arc<Feed>,
     turns: usize,
@@ -51,8 +50,7 @@ pub struct Visit {
 impl Visitor {
     pub fn new(number: usize, phone: Phone, facts_per_turn: usize) -> Result<Self> {
         let (feed, facts, revocations) = (Feed::follow(&phone)?, VecDeque::new(), VecDeque::new());
-        let last_turn = Instant::now();
-        Ok(Self { number, facts_per_turn, facts, revocations, last_turn, phone, feed, turns: 0, taken: 0 })
+        Ok(Self { number, facts_per_turn, facts, revocations, phone, feed, turns: 0, taken: 0 })
     }
 
     pub fn lacks_facts(&self, turns: usize) -> bool {
@@ -68,7 +66,6 @@ impl Visitor {
         let (owed, call) = (depot.feed.after(self.taken), self.phone.call(depot.phone, Shape::STANDARD)?);
         let call = call().inspect_err(|error| eprintln!("a miss: {error}"));
         let ended = Instant::now();
-        self.last_turn = ended;
         let Ok(call) = call else {
             return Ok(Visit { ended, facts: None, has_revocations: true, round_trips: None });
         };

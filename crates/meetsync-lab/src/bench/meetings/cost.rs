@@ -1,0 +1,71 @@
+//! What one whole meeting on the standard link costs both sides, with the maintenance that follows it.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use itertools::Itertools;
+
+use super::traffic::Traffic;
+use super::{Figures, Stage, checks, mean};
+use crate::bench::ground::Ground;
+use crate::bench::median;
+use crate::bench::phone::Phone;
+use crate::bench::usage::syncs;
+use crate::link::Shape;
+
+/// A device that uses no processor time for this long is idle.
+const QUIET: Duration = Duration::from_millis(30);
+
+/// In every second meeting the dialer brings the second of `facts`, and not the first.
+pub(super) fn measure(stage: &Stage, ground: &mut Ground, mut facts: [usize; 2]) -> Result<Figures> {
+    let mut traffic = Traffic::new(ground)?;
+    let who = [traffic.phone(ground)?, traffic.phone(ground)?];
+    let (mut pair, mut samples) = (stage.pair(ground, who)?, Vec::new());
+    for _ in 0..stage.meetings {
+        let hands = facts.map(|count| traffic.news(ground, count));
+        facts.reverse();
+        pair.iter_mut().zip(&hands).try_for_each(|(phone, hand)| checks::give(phone, ground, hand))?;
+        settle(&mut pair)?;
+        let before = spent(&pair)?;
+        let call = pair[0].call(&pair[1], Shape::STANDARD)?()?;
+        let after = settle(&mut pair)?;
+        let [cpu_ms, syncs, kib] = [0, 1, 2].map(|figure| after[figure] - before[figure]);
+        samples.push([cpu_ms, syncs, kib, call.traffic.bytes.iter().sum::<u64>() as f64]);
+        let all = &hands[0].facts | &hands[1].facts;
+        pair.iter_mut().try_for_each(|phone| phone.confirm(ground, &all))?;
+    }
+    let column = |figure: usize| samples.iter().map(|sample| sample[figure]).collect_vec();
+    // The means count work that is only put off until every tenth meeting, which the medians would hide.
+    Ok(vec![
+        ("CPU ms", mean(column(0))),
+        ("syncs", mean(column(1))),
+        ("median CPU ms", median(column(0))),
+        ("median syncs", median(column(1))),
+        ("KiB written", mean(column(2))),
+        ("bytes on the link", mean(column(3))),
+    ])
+}
+
+/// The milliseconds of CPU, the syncs and the KiB written of both so far.
+fn spent(pair: &[Phone; 2]) -> Result<[f64; 3]> {
+    let mut sum = [0.0; 3];
+    for phone in pair {
+        let (usage, syncs) = (phone.usage()?, phone.daemon.pid().map_or(Ok(0), syncs)?);
+        sum = [sum[0] + usage.cpu_ms, sum[1] + syncs as f64, sum[2] + usage.written_mib * 1024.0];
+    }
+    Ok(sum)
+}
+
+/// Waits until both are idle. Returns what they had [`spent`] before the last request for their status.
+fn settle(pair: &mut [Phone; 2]) -> Result<[f64; 3]> {
+    loop {
+        let before = spent(pair)?;
+        thread::sleep(QUIET);
+        if spent(pair)? == before
+            && !(pair[0].client.status()?.maintaining || pair[1].client.status()?.maintaining)
+        {
+            return Ok(before);
+        }
+    }
+}
