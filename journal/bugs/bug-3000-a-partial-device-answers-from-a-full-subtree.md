@@ -36,10 +36,10 @@ A device that keeps one team still answers on the word of another such device, a
 
 ## A key above the subtree is believed
 
-So a witness that calls its own subtree full, or one below it, overrules every other witness for the teams there, for as long as its agreement counts. That is one period, and ends at once if that key is revoked or cut off. Only the same witness's later word ends it sooner: another key above may hold too little to know. The note at rest keeps the word even where the agreement's spans do not fit.
+So a witness that calls its own subtree full, or one below it, overrules every other witness for the teams there, for as long as its agreement counts. That is one period, and ends at once if that key is revoked or cut off. Only the same witness's later word ends it sooner: another key above may hold too little to know. The awaited list keeps the word.
 
 A second opinion asked that a tablet which calls its own subtree full stop no team. It does not, since the subtree must hold an admin of the team.
 
 It costs refusals for up to one period after a raise, on a phone that heard that key and does not meet it again. The tests are `so_does_one_that_keeps_only_a_team_of_a_region_that_a_root_has_called_full` and `no_room/called_full.rs`.
 
-An independent check found two ways to lose that word early: [later witnesses](bug-7104-later-witnesses-push-out-a-roots-word.md), which is fixed, and [a restart](bug-7105-a-restart-forgets-that-a-region-is-full.md).
+An independent check found two ways to lose that word early: [later witnesses](bug-7104-later-witnesses-push-out-a-roots-word.md) and [a restart](bug-7105-a-restart-forgets-that-a-region-is-full.md). Both are fixed.

@@ -193,13 +193,8 @@ fn least_needed(kept: &[Arc<Agreement>], period: Duration) -> usize {
         (is_outlived, !kept[*index].is_complete(), !kept[*index].is_exhaustive, *index)
     };
     let best = branch.iter().copied().min_by_key(rank);
-    // The word of a key above a full subtree overrules later witnesses, so those make room first.
-    let overrules = |index: usize| {
-        let is_latest = kept[..index].iter().all(|later| later.witness != kept[index].witness);
-        index < first_expired && is_latest && kept[index].full_below_witness().next().is_some()
-    };
     let newest = branch.iter().copied().min();
-    let is_spare = |index: &usize| (Some(*index) != best, Some(*index) != newest, !overrules(*index), *index);
+    let is_spare = |index: &usize| (Some(*index) != best, Some(*index) != newest, *index);
     branch.into_iter().max_by_key(is_spare).expect("a branch has an agreement")
 }
 

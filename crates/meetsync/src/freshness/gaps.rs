@@ -46,13 +46,6 @@ impl Subject<'_> {
     }
 }
 
-impl Agreement {
-    /// The subtrees that the witness has called full, and that are its own or lie below it.
-    pub(crate) fn full_below_witness(&self) -> impl Iterator<Item = &Subtree> {
-        self.full_at_witness.iter().filter(|full| self.witness.holds(full))
-    }
-}
-
 impl AnswerContext<'_> {
     /// The support that `find` gets from the witnesses with no known gap in `subject`, unless this device has one.
     pub(super) fn support_for_all_of(
@@ -106,8 +99,27 @@ impl AnswerContext<'_> {
         find: impl Fn(HasSay) -> Result<Support, NoAnswer>,
     ) -> Result<Support, NoAnswer> {
         let (view, support) = (self.trust.view(), find(&|_| true)?);
-        let have_all_room = || self.agreements.iter().all(|it| it.full_at_witness.is_empty());
-        if support.is_err() || !self.holds_only_part() || have_all_room() {
+        if support.is_err() {
+            return Ok(support);
+        }
+        let no_room = |full: &Subtree| match self.is_only_briefed {
+            true => Staleness::NotCaughtUp,
+            // A whole device has room as far as it can tell, and will know once it has agreed on that subtree.
+            false if !self.holds_only_part() => Staleness::NotAgreed { subtree: full.last().copied() },
+            false => Staleness::NoRoom { subtree: full.last().copied() },
+        };
+        // A witness that holds as little of that subtree cannot know better. The thief of a key above it could stop
+        // these answers anyway.
+        let holds_signer = |full: &Subtree| match subject {
+            Subject::Team(..) => subject.overlaps(view, full),
+            Subject::Below(tops) => Ok(tops.iter().any(|top| full.holds(top))),
+        };
+        if self.holds_only_part()
+            && let Some(full) = self.ledger.find_called_full(view, holds_signer)?
+        {
+            return Ok(Err(no_room(&full)));
+        }
+        if self.agreements.iter().all(|it| it.full_at_witness.is_empty()) {
             return Ok(support);
         }
         let admins = match subject {
@@ -119,27 +131,9 @@ impl AnswerContext<'_> {
                 || matches!(subject, Subject::Below(tops) if tops.iter().any(|top| top.holds(full)))
         };
         let full_at =
-            |it: &Agreement| it.full_at_witness.iter().filter(matters).find_map(|it| it.last().copied());
+            |it: &Agreement| it.full_at_witness.iter().filter(matters).find(|it| !it.is_empty()).cloned();
         let Some(full) = self.agreements.iter().find_map(|it| full_at(it)) else { return Ok(support) };
-        let why = if self.is_only_briefed {
-            Staleness::NotCaughtUp
-        } else {
-            Staleness::NoRoom { subtree: Some(full) }
-        };
-        // A witness that holds as little of that subtree cannot know better. The thief of a key above it could stop
-        // these answers anyway.
-        for latest in self.agreements.iter().unique_by(|it| &it.witness) {
-            for full in latest.full_below_witness() {
-                let holds_signer = match subject {
-                    Subject::Team(..) => subject.overlaps(view, full)?,
-                    Subject::Below(tops) => tops.iter().any(|top| full.holds(top)),
-                };
-                if holds_signer && self.is_valid(latest)? {
-                    return Ok(Err(why));
-                }
-            }
-        }
-        Ok(find(&|it| full_at(it).is_none())?.or(Err(why)))
+        Ok(find(&|it| full_at(it).is_none())?.or(Err(no_room(&full))))
     }
 
     /// Those in which the witness has said that it lacks a live part of `subject` that is not held here.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::exchange::Exchange;
 use super::{Agreement, Host, MeetingFindings, Outcome, Report, SharedRevocations};
 use crate::fact::Role;
-use crate::store::address::Tier;
-use crate::store::{Generation, Position};
+use crate::store::address::{self, Tier};
+use crate::store::{Generation, Position, Subtree};
 
 pub struct Conclusions {
     meeting: u64,
@@ -65,6 +65,9 @@ impl Conclusions {
                 marks: progress.agreed_in(&Tier::of_mark(Role::Device).span()),
             });
             let (spans, store) = (progress.vouched(), host.ledger.store());
+            let mut full_at_witness = exchange.full_at_peer();
+            let is_held = |full: &Subtree| address::below(full).iter().all(|span| progress.covers(span));
+            full_at_witness.retain(|full| store.keep().is_some() || !is_held(full));
             findings.agreement = (!spans.is_empty()).then(|| Agreement {
                 meeting: self.meeting,
                 witness: exchange.peer().clone(),
@@ -80,11 +83,7 @@ impl Conclusions {
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
                 has_all_of_witness: progress.has_all_of_peer(),
-                full_at_witness: if store.is_caught_up() && store.keep().is_none() {
-                    Vec::new()
-                } else {
-                    exchange.full_at_peer()
-                },
+                full_at_witness,
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 heads: exchange.heads().covered(host, &exchange.full_at_peer()),
                 witness_keep: exchange.peers_keep().cloned(),

@@ -7,8 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
-
 use crate::device::{Device, Error};
 use crate::freshness::CalledRevoked;
 use crate::ingest::{Ledger, Note, Stamp};
@@ -141,28 +139,6 @@ impl Device {
                 noted.push(agreement);
             }
         }
-        // The word of a key above a full subtree overrules other witnesses, so it stays even without its spans.
-        let mut warnings = Vec::new();
-        for latest in context.agreements.iter().unique_by(|it| &it.witness) {
-            let full_at_witness = Vec::from_iter(latest.full_below_witness().cloned());
-            if !full_at_witness.is_empty()
-                && !noted
-                    .iter()
-                    .any(|it| it.meeting == latest.meeting && it.full_at_witness == latest.full_at_witness)
-                && context.is_valid(latest)?
-            {
-                let (spans, shown, heads) = Default::default();
-                warnings.push(Agreement {
-                    spans,
-                    shown,
-                    heads,
-                    is_exhaustive: false,
-                    full_at_witness,
-                    ..(**latest).clone()
-                });
-            }
-        }
-        noted.extend(warnings);
         let mut called_revoked = Vec::new();
         for called @ (key, at) in context.called_revoked.iter() {
             if noted.iter().any(|it| it.as_of <= *at) && key.live_key(&context.trust)?.is_some() {

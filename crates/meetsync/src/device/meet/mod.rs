@@ -2,6 +2,7 @@
 
 pub(super) mod briefing;
 pub(super) mod budget;
+mod called_full;
 mod catching_up;
 pub(super) mod datagram;
 pub(super) mod reach;

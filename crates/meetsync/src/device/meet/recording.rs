@@ -111,6 +111,7 @@ impl Device {
                 return Ok(false);
             }
         }
+        self.note_called_full(&agreement);
         self.make_room_for_agreements()?;
         self.0.agreements.lock().record(agreement);
         self.review_awaited();

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::platform::Clock;
+use meetsync::platform::{Clock, Disk};
 use meetsync::{Caps, Device, Error, Platform, Settings, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
 
 use super::partial::gate;
-use super::stage::{Node, REGION_BYTES, junk, raise};
+use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, junk, raise};
 use crate::same_facts::partial_devices::keeping;
 
 fn full_region(net: &Network) -> Vec<Fact> {
@@ -120,7 +120,6 @@ fn it_outlasts_more_witnesses_than_a_device_remembers() {
 }
 
 #[test]
-#[should_panic(expected = "it has forgotten")] // Known issue: bug 7105.
 fn it_outlasts_a_restart_with_no_note_at_rest() {
     let net = Network::new();
     let (identity, depot) = (net.teams[0][3].identity(), Node::of(&net, &net.root, &[]));
@@ -135,4 +134,66 @@ fn it_outlasts_a_restart_with_no_note_at_rest() {
     let phone = Device::open(platform, identity, keeping(&["r0/t0"])).unwrap();
     meet(&phone, &teammate);
     assert!(!answers(&net, &phone), "it has forgotten");
+}
+
+/// A phone that has heard from the root that its region is full, with the platform to start it on.
+fn restartable(net: &Network, root: &Device) -> (Device, Platform, Arc<FaultyDisk>) {
+    let disk = Arc::new(FaultyDisk::default());
+    let platform = Platform { disk: disk.clone(), ..net.platform() };
+    let phone = Device::join(platform.clone(), net.teams[0][3].identity(), keeping(&["r0/t0"])).unwrap();
+    give(root, &full_region(net));
+    meet(&phone, root);
+    (phone, platform, disk)
+}
+
+#[test]
+fn restarts_neither_shorten_nor_prolong_it() {
+    let net = Network::new();
+    let root = Node::of(&net, &net.root, &[]);
+    let teammate = gate(&net, &net.teams[0][4], "r0/t0", &root);
+    let (mut phone, platform, _) = restartable(&net, &root);
+    for quarter in 1..=4 {
+        net.clock.advance(settings().stale_after / 4);
+        drop(phone);
+        phone = Device::open(platform.clone(), net.teams[0][3].identity(), keeping(&["r0/t0"])).unwrap();
+        meet(&phone, &teammate);
+        assert_eq!(answers(&net, &phone), quarter == 4);
+    }
+}
+
+#[test]
+fn a_repeated_word_lasts_a_period_from_its_last_time_and_is_seldom_written() {
+    let net = Network::new();
+    let root = Node::of(&net, &net.root, &[]);
+    let teammate = gate(&net, &net.teams[0][4], "r0/t0", &root);
+    let (phone, platform, disk) = restartable(&net, &root);
+    net.clock.advance(settings().stale_after / 2);
+    meet(&phone, &root);
+    let saved = || {
+        let file = disk.open("awaited").unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(&mut bytes, 0).unwrap();
+        bytes
+    };
+    let before = saved();
+    for _ in 0..3 {
+        net.clock.advance(Duration::from_secs(1));
+        meet(&phone, &root);
+    }
+    assert_eq!(saved(), before);
+    drop(phone);
+    net.clock.advance(settings().stale_after - Duration::from_secs(1));
+    let phone = Device::open(platform, net.teams[0][3].identity(), keeping(&["r0/t0"])).unwrap();
+    meet(&phone, &teammate);
+    assert!(!answers(&net, &phone));
+}
+
+#[test]
+fn a_tablet_that_calls_its_own_subtree_full_stops_no_team() {
+    let net = Network::new();
+    let (tablet, root) = (&net.teams[0][2], Node::of(&net, &net.root, &[]));
+    let (phone, thief) = (gate(&net, &net.teams[0][3], "r0/t0", &root), Node::of(&net, tablet, &[]));
+    thief.hear(&junk(&net, tablet, 2 * DEVICE_BYTES));
+    meet(&phone, &thief);
+    assert!(answers(&net, &phone));
 }

@@ -1,0 +1,16 @@
+//! Hands the ledger a witness's word that its own subtree is full, or one below it.
+
+use crate::device::Device;
+use crate::meeting::Agreement;
+
+impl Device {
+    /// Only a device that holds a part needs that word, and only the witness's latest.
+    pub(super) fn note_called_full(&self, agreement: &Agreement) {
+        let Agreement { witness, full_at_witness, as_of, .. } = agreement;
+        let is_outdated =
+            self.0.agreements.lock().kept.iter().any(|it| it.witness == *witness && it.as_of > *as_of);
+        if !is_outdated && (self.store().keep().is_some() || !self.store().is_caught_up()) {
+            self.0.ledger.note_called_full(witness, full_at_witness, *as_of, self.0.settings.stale_after);
+        }
+    }
+}

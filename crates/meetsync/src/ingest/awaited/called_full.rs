@@ -1,0 +1,94 @@
+//! Remembers that a key has called its own subtree full, or one below it.
+//!
+//! A device that holds only a part of that subtree cannot measure it, and neither can its teammates. So that word overrules
+//! them for one period, also after a restart. It ends sooner if the key takes it back, or a key on the chain is revoked.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::{Awaited, Class, Kind, Ledger, List, SAVES_PER_PERIOD, least_time_since};
+use crate::fact::FactId;
+use crate::store::{Result, Subtree, View, busiest_subtree};
+
+impl Awaited {
+    /// Its id is that of no fact.
+    fn called_full(witness: &Subtree, full: &Subtree, lasts: Duration) -> Self {
+        let id = FactId::of(&postcard::to_stdvec(&(witness, full)).expect("these always have an encoding"));
+        Self::new(id, full.clone(), Kind::CalledFull { witness_depth: witness.len(), lasts })
+    }
+
+    fn is_word_of(&self, witness: &Subtree) -> bool {
+        matches!(self.kind, Kind::CalledFull { witness_depth, .. } if witness_depth == witness.len())
+            && witness.holds(&self.chain)
+    }
+
+    /// How long it is waited for.
+    pub(super) fn lasts(&self, period: Duration) -> Duration {
+        if let Kind::CalledFull { lasts, .. } = self.kind { lasts } else { period }
+    }
+}
+
+impl Ledger {
+    /// Replaces the earlier words of `witness` by what it has said in a meeting that began at `as_of`.
+    pub(crate) fn note_called_full(
+        &self,
+        witness: &Subtree,
+        full: &[Subtree],
+        as_of: Duration,
+        period: Duration,
+    ) {
+        let (started, now) = (*self.awaited.started.lock(), self.options.clock.uptime());
+        let needed = period.saturating_sub(now.saturating_sub(as_of));
+        self.awaited.change(|list| {
+            let passed = least_time_since(list.as_of, started, now);
+            list.facts.retain(|old| !old.is_word_of(witness) || full.contains(&old.chain));
+            for full in full.iter().filter(|full| witness.holds(full)) {
+                match list.facts.iter_mut().find(|old| old.is_word_of(witness) && old.chain == *full) {
+                    None => list.facts.push(Awaited::called_full(witness, full, period)),
+                    Some(old) => {
+                        let waited =
+                            old.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed));
+                        // A repeated word gets some time to spare, so that not every meeting writes the list.
+                        if old.lasts(period).saturating_sub(waited) < needed {
+                            let lasts = period.saturating_add(period / SAVES_PER_PERIOD);
+                            *old = Awaited::called_full(witness, full, lasts);
+                        }
+                    }
+                }
+            }
+            list.limit_called_full(self.store().caps().awaited_facts);
+        });
+    }
+
+    /// The first live subtree that has been called full and passes `test`.
+    pub(crate) fn find_called_full(
+        &self,
+        view: &View,
+        test: impl Fn(&Subtree) -> Result<bool>,
+    ) -> Result<Option<Subtree>> {
+        let list = self.awaited.list.lock().clone();
+        for word in list.facts.iter().filter(|fact| fact.class() == Class::CalledFull) {
+            if test(&word.chain)? && self.is_missing(view, word)? {
+                return Ok(Some(word.chain.clone()));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl List {
+    /// The busiest subtree loses its narrowest, so that a thief pushes out only words about her own subtree.
+    fn limit_called_full(&mut self, most: usize) {
+        let mut words = self.facts.iter().positions(|fact| fact.class() == Class::CalledFull).collect_vec();
+        let mut dropped = Vec::new();
+        while words.len() > most {
+            let chain = |at: &usize| &self.facts[*at].chain;
+            let busiest = busiest_subtree(words.iter().map(chain));
+            let narrowest =
+                words.iter().position_max_by_key(|at| (busiest.holds(chain(at)), chain(at).len()));
+            dropped.push(self.facts[words.remove(narrowest.expect("there are too many"))].id);
+        }
+        self.facts.retain(|fact| !dropped.contains(&fact.id));
+    }
+}
