@@ -14,7 +14,7 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 PROGRAM = TARGET / "debug/meetsync"
 PREVIOUS_PROGRAM = TARGET / "previous-release/meetsync"
 PROCESS_TESTS = "crates/meetsync-cli/tests/processes"
-TOOLS = "ip python openssl java jna npm chromium ssh sshd cc dbus strace unshare btrfs"
+TOOLS = "age ip python openssl java jna npm chromium ssh sshd cc dbus strace unshare btrfs"
 # The Rust tests of these packages start real daemons.
 REAL_TIME_PACKAGES = ("meetsync-cli", "meetsync-lab", "meetsync-ffi")
 

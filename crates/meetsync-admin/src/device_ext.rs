@@ -8,8 +8,9 @@ use meetsync::{Device, Error, Intake};
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
     Arrivals, Audit, ConflictCursor, ConflictPage, Coverage, Explanation, ExportFile, ExportPart,
-    HandoverNeeds, HandoverProgress, Inspector, Preview, Reach, SuccessorRoster, TeamView, UrgentChoice,
-    UrgentExport, audit, coverage, deputies, explain, export, listing, preview, reach, rescue,
+    HandoverNeeds, HandoverProgress, Inspector, KeyPaper, Preview, Reach, RosterHistory, SuccessorRoster,
+    TeamView, UrgentChoice, UrgentExport, audit, coverage, deputies, explain, export, history, listing,
+    papers, preview, reach, rescue,
 };
 
 /// What an administrator asks of a [`Device`]. All of it works when the device is stale, so never decide by it.
@@ -79,6 +80,17 @@ pub trait DeviceExt: Borrow<Device> {
     /// A team's roster with the standing of each member.
     fn team_view(&self, team: Scope) -> Result<TeamView, Error> {
         coverage::team_view(self.borrow(), team)
+    }
+
+    /// The rosters of a team, live or cut off, from the version `from` down. A page has up to `limit` versions, and at most 1,000.
+    fn roster_history(&self, team: &Scope, from: Option<u64>, limit: usize) -> Result<RosterHistory, Error> {
+        history::roster_history(self.borrow(), team, from, limit)
+    }
+
+    /// A paper for each of `keys`, which also covers the earlier keys that [`Device::plan_revocations`] finds, so show
+    /// that plan first. It takes the same keys as [`Device::revoke_all`], and stores nothing.
+    fn papers(&self, keys: &[Key]) -> Result<Vec<KeyPaper>, Error> {
+        papers::papers(self.borrow(), keys)
     }
 
     /// Proposes the roster that gives `new` the place of `old`.

@@ -25,9 +25,11 @@ mod device_ext;
 mod explain;
 mod export;
 mod fleet;
+mod history;
 mod inspector;
 pub mod labels;
 mod listing;
+mod papers;
 mod preview;
 mod reach;
 mod rescue;
@@ -40,6 +42,7 @@ pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportFile, ExportPart, UrgentChoice, UrgentExport};
 pub use fleet::{BulletinSigner, Fleet, FleetSurvey, Growth, LatestBulletin, Region, TeamActivity};
+pub use history::{PastRoster, RosterHistory, RosterState};
 pub use inspector::{
     DeviceList, Found, FoundMembers, Inspector, KeySummary, ListedRevocation, ListedTeam, MAX_LIST_ENTRIES,
     Page, Placement, RevocationList, TeamList,
@@ -50,6 +53,7 @@ pub use meetsync::fact::file as fact_file;
 #[doc(inline)]
 pub use meetsync::ingest::CheckedFacts;
 pub use meetsync::trust::{Conflict, ConflictCursor, Document, Gap};
+pub use papers::KeyPaper;
 pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
 pub use reach::{Reach, Reached};
 pub use rescue::SuccessorRoster;

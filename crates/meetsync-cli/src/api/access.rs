@@ -99,3 +99,22 @@ pub enum Decision {
         why: Denial,
     },
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecipientsQuery {
+    pub team: Scope,
+    /// A time such as `72h`. Each key then needs a bulletin of at most that age, or all are refused as stale.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub news_within: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Recipients {
+    /// The keys on the roster in force that may act for the team.
+    pub keys: Vec<Key>,
+    /// The same keys in OpenSSH's form, as `age` takes them.
+    pub recipients: Vec<String>,
+}

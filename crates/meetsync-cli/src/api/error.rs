@@ -94,6 +94,7 @@ impl From<Error> for ApiError {
                 | CallerError::TooHighToTakeOver(_)
                 | CallerError::Undecided { .. }
                 | CallerError::NotDisputed { .. }
+                | CallerError::NotInBatch { .. }
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
                 | CallerError::FallenGuardian(_)

@@ -47,3 +47,14 @@ pub struct KeySummaries {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped_from_team: Vec<Key>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryQuery {
+    pub team: Scope,
+    /// The highest version to list, such as the `next` of the page before.
+    pub from: Option<u64>,
+    /// The most versions in the page: from 1 to 1,000, which is the default.
+    pub limit: Option<usize>,
+}

@@ -1,6 +1,7 @@
 //! The requests and responses of the local API. `docs/api.md` says what each promises.
 
 mod access;
+mod batches;
 mod browsing;
 mod bundles;
 mod datagrams;
@@ -23,7 +24,11 @@ use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-pub use access::{AccessQuery, Decision, Hex, MustDisconnect, NewChallenge, SignedRequest, ToSign, ToVerify};
+pub use access::{
+    AccessQuery, Decision, Hex, MustDisconnect, NewChallenge, Recipients, RecipientsQuery, SignedRequest,
+    ToSign, ToVerify,
+};
+pub use batches::{BatchRevoked, Papers};
 pub use browsing::{ConsoleLink, ConsolePaired, ConsolePairing, ConsoleRequest, Nicknames, SearchQuery};
 pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
@@ -31,7 +36,7 @@ pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, LateCopyRequest, SuccessorConsentRequest, TakeoverRequest};
-pub use listing::{Held, KeySummaries, ListQuery, SummariesRequest};
+pub use listing::{Held, HistoryQuery, KeySummaries, ListQuery, SummariesRequest};
 pub use meetsync::EarlierKeys;
 pub use meetsync_admin::{
     Agreed, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam,

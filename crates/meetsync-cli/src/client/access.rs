@@ -16,6 +16,11 @@ impl Client {
         Ok(self.get::<api::MustDisconnect>("/v1/must-disconnect", api::KeyQuery { key })?.must_disconnect)
     }
 
+    /// The keys to encrypt a team's file to. A privileged request.
+    pub fn recipients(&mut self, query: &api::RecipientsQuery) -> Result<api::Recipients> {
+        self.get("/v1/recipients", query)
+    }
+
     pub fn challenge(&mut self) -> Result<Challenge> {
         Ok(self.post::<api::NewChallenge>("/v1/challenges", ())?.challenge)
     }

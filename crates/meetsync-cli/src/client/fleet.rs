@@ -1,8 +1,8 @@
 //! The requests for batches and handovers.
 
 use meetsync::fact::{Basis, Key};
-use meetsync::{MemberDecision, Takeover};
-use meetsync_admin::{HandoverNeeds, HandoverProgress};
+use meetsync::{BatchPlan, MemberDecision, Takeover};
+use meetsync_admin::{HandoverNeeds, HandoverProgress, KeyPaper};
 
 use super::{Client, Result};
 use crate::api;
@@ -11,6 +11,20 @@ impl Client {
     /// Signs them all in one commit.
     pub fn enroll_all(&mut self, enrollments: Vec<api::EnrollRequest>) -> Result<api::BatchEnrolled> {
         self.post("/v1/enrollment-batches", api::BatchRequest { enrollments })
+    }
+
+    pub fn plan_revocations(&mut self, keys: Vec<Key>) -> Result<api::Held<BatchPlan>> {
+        self.post("/v1/revocation-batch-plans", api::KeysRequest { keys })
+    }
+
+    /// After an error some may be revoked, and the same call finishes the work.
+    pub fn revoke_all(&mut self, keys: Vec<Key>) -> Result<api::BatchRevoked> {
+        self.post("/v1/revocation-batches", api::KeysRequest { keys })
+    }
+
+    /// Revocations that are signed but not stored.
+    pub fn papers(&mut self, keys: Vec<Key>) -> Result<Vec<KeyPaper>> {
+        Ok(self.post::<api::Papers>("/v1/revocation-batches-for-later", api::KeysRequest { keys })?.papers)
     }
 
     pub fn consent_to_successor(&mut self, request: &api::SuccessorConsentRequest) -> Result<api::FactView> {

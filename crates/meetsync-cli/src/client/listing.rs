@@ -26,6 +26,13 @@ impl Client {
         Ok(dropped)
     }
 
+    pub fn roster_history(
+        &mut self,
+        query: &api::HistoryQuery,
+    ) -> Result<api::Held<meetsync_admin::RosterHistory>> {
+        self.get("/v1/roster-history", query)
+    }
+
     pub fn devices(&mut self, query: &api::ListQuery) -> Result<api::Held<api::DeviceList>> {
         self.get("/v1/devices", query)
     }

@@ -5,6 +5,8 @@ use std::io;
 use itertools::Itertools;
 use unicode_width::UnicodeWidthStr;
 
+use crate::failure::{Failure, Result};
+
 /// No cell may hold a control character.
 pub struct Table(Vec<Vec<String>>);
 
@@ -23,7 +25,11 @@ impl Table {
             .join("\n")
     }
 
-    pub fn to_csv(&self) -> io::Result<String> {
+    pub fn to(&self, csv: bool) -> Result<String> {
+        if csv { self.to_csv().map_err(Failure::System) } else { Ok(self.to_text()) }
+    }
+
+    fn to_csv(&self) -> io::Result<String> {
         // Without a byte order mark, Excel takes the file for a local code page, and garbles the labels.
         let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
         for row in &self.0 {

@@ -31,6 +31,13 @@ impl Device {
         Ok(self.inner()?.roster(&team)?)
     }
 
+    /// The keys on the roster in force that may act for the team, such as for encrypting a file to them. If the answer about
+    /// any one of them is refused, it throws `Stale`. `news_within` is as in `verdict`.
+    #[uniffi::method(default(news_within = None))]
+    pub fn allowed_members(&self, team: Scope, news_within: Option<Duration>) -> Result<Vec<Key>> {
+        Ok(self.inner()?.with_news_within(news_within).allowed_members(&team)?)
+    }
+
     /// As `is_trusted`, or with a team as `is_allowed`, saying how old the agreement behind it is, and with whom.
     /// With `news_within`, a yes needs a bulletin of at most that age, and is otherwise `Stale`.
     #[uniffi::method(default(team = None, news_within = None))]

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use meetsync::fact::{Key, Scope};
 use meetsync_admin::{
     Coverage, DeviceExt, DeviceList, Found, Gap, KeySummary, Page, Preview, Reach, RevocationList,
-    SuccessorRoster, TeamList, TeamView,
+    RosterHistory, SuccessorRoster, TeamList, TeamView,
 };
 
 use super::Device;
@@ -82,6 +82,12 @@ impl Device {
     /// A team's roster, with who each member is, and the `basis` for `edit_roster`.
     pub fn team_view(&self, team: Scope) -> Result<TeamView> {
         Ok(self.inner()?.team_view(team)?)
+    }
+
+    /// The rosters of a team, live or cut off, with their signers and changes. `start` is the `next` of the page before.
+    #[uniffi::method(default(start = None, limit = 100))]
+    pub fn roster_history(&self, team: Scope, start: Option<u64>, limit: u32) -> Result<RosterHistory> {
+        Ok(self.inner()?.roster_history(&team, start, limit as usize)?)
     }
 
     /// Those of `keys` that were taken off the team's roster. Tell a person before an edit brings one back.

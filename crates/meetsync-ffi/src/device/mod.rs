@@ -2,6 +2,7 @@
 
 mod access;
 mod asking;
+mod batches;
 mod browsing;
 mod credentials;
 mod datagrams;

@@ -90,6 +90,14 @@ pub enum CallerError {
     /// The device's role or scope does not cover what it was to sign.
     #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
     NotEntitled,
+    /// A list of keys to revoke has one that needs a revocation of its own.
+    #[error("nothing was signed, since a batch does not take {key}: {why}")]
+    NotInBatch {
+        /// The first such key.
+        key: Key,
+        /// The reason.
+        why: crate::device::BatchObstacle,
+    },
     /// A roster's version cannot be counted up, or is so high that the team could run out of versions.
     #[error(
         "a live roster of that team has a version at or near the last there is; revoke its signer if that key is stolen; if not, correct this device's date, or name a version"

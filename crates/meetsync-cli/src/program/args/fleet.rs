@@ -67,6 +67,39 @@ pub struct Batch {
     pub yes: bool,
 }
 
+#[derive(Args)]
+pub struct RevokeAll {
+    /// A CSV file whose column `key` has 16 or more digits of each key, as from `meetsync list devices --csv`
+    pub sheet: PathBuf,
+    /// Check everything and say what would be revoked, but sign nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Revoke nothing yet: write a paper for each device into this folder, to be given to `meetsync import`
+    // Off by default, since it revokes nothing yet, and whoever finds a paper can use it. It lets someone who is no
+    // guardian revoke a device (gain not measured): use it ahead of time. See journal/decisions/bad-day-jobs.md.
+    #[arg(long, value_name = "FOLDER", value_parser = super::new_path())]
+    pub for_later: Option<PathBuf>,
+    /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/decisions/admin-tools.md.
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
+#[derive(Args)]
+pub struct History {
+    pub team: Scope,
+    /// Print a page of at most so many versions
+    #[arg(long, value_name = "VERSIONS")]
+    pub limit: Option<usize>,
+    /// Start with this version, and go down
+    #[arg(long, value_name = "VERSION")]
+    pub from: Option<u64>,
+    /// Print CSV for a spreadsheet, with whole keys and a row for each change
+    #[arg(long)]
+    pub csv: bool,
+}
+
 #[derive(Subcommand)]
 pub enum Handover {
     /// Step 1, on each device directly below the leaver: consent to the successor who made this invitation

@@ -13,7 +13,7 @@ pub fn is_for_a_question() -> bool {
     line.subcommand().is_some_and(|(command, rest)| {
         matches!(
             (command, rest.subcommand_name()),
-            ("check" | "explain" | "verify" | "authorized-keys", _)
+            ("check" | "explain" | "verify" | "authorized-keys" | "recipients", _)
                 | ("roster", Some("show"))
                 | ("handover" | "deputy", Some("status"))
         )

@@ -6,8 +6,9 @@ use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::time::Duration;
 
+use meetsync::fact::Scope;
 use meetsync::{Denial, Device};
-use meetsync_cli::api::{AccessQuery, Decision, Hex, NewChallenge, ToSign, ToVerify};
+use meetsync_cli::api::{AccessQuery, Decision, Hex, NewChallenge, RecipientsQuery, ToSign, ToVerify};
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::{Client, keys};
 
@@ -63,6 +64,22 @@ pub fn verify(
             context.output.result(&decision, &format!("denied: {why}")).map(|()| Exit::No)
         }
     }
+}
+
+/// `age` encrypts to whatever is printed, so nothing else is.
+pub fn recipients(context: &Context, team: Scope, news_within: Option<Duration>) -> Result<Exit> {
+    let found = context.client()?.recipients(&RecipientsQuery { team: team.clone(), news_within })?;
+    if context.output.json || !found.keys.is_empty() {
+        context.output.result(&found, &found.recipients.join("\n"))?;
+    }
+    context.output.advise(&match found.keys.len() {
+        0 => format!("No key may act for {team}. See `meetsync roster show {team}`."),
+        all => format!(
+            "{} may act for {team} now. Make this list anew for each file.",
+            describe::count(all as u64, "listed key")
+        ),
+    });
+    Ok(Exit::of(!found.keys.is_empty()))
 }
 
 /// sshd accepts whatever key is printed, so only a yes prints anything.

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::{Context, describe};
 use crate::args::{ListArgs, Listed};
-use crate::failure::{Exit, Failure, Result};
+use crate::failure::{Exit, Result};
 use crate::table::Table;
 
 pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
@@ -22,7 +22,7 @@ pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
         ..whole_scope.clone()
     };
     let mut client = context.client()?;
-    let digits = if args.csv { 64 } else { 8 };
+    let digits = digits(args.csv);
     match args.what {
         Listed::Devices => {
             let (list, teams) = (client.devices(&query)?, client.teams(&whole_scope)?);
@@ -64,8 +64,7 @@ fn show(
     complete: bool,
     next: &Option<String>,
 ) -> Result<Exit> {
-    let text = if args.csv { table.to_csv().map_err(Failure::System)? } else { table.to_text() };
-    context.output.result(list, &text)?;
+    context.output.result(list, &table.to(args.csv)?)?;
     if let Some(next) = next {
         context.output.advise(&format!("THE LIST IS NOT COMPLETE: for the next page, add `--from {next}`."));
     } else if !complete {
@@ -158,7 +157,12 @@ fn role(one: &KeySummary) -> &'static str {
     }
 }
 
-fn label(one: &KeySummary) -> String {
+/// How much of a key is shown.
+pub fn digits(csv: bool) -> usize {
+    if csv { 64 } else { 8 }
+}
+
+pub fn label(one: &KeySummary) -> String {
     or_empty(one.label.as_ref().map(labels::escaped))
 }
 
@@ -166,6 +170,6 @@ fn key_or_empty(key: Option<Key>, digits: usize) -> String {
     or_empty(key.map(|key| format!("{key:.digits$}")))
 }
 
-fn or_empty(value: Option<impl ToString>) -> String {
+pub fn or_empty(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }

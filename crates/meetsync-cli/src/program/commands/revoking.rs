@@ -147,7 +147,7 @@ fn later_keys(client: &mut Client, key: Key) -> LaterKeys {
     })
 }
 
-fn describe_later(names: &KeyNames, later: &LaterKeys) -> Vec<String> {
+pub fn describe_later(names: &KeyNames, later: &LaterKeys) -> Vec<String> {
     let mut lines = Vec::new();
     for new in &later.keys {
         lines.push(format!(
@@ -172,7 +172,7 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
     keys.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("")
 }
 
-fn may_have(which: &str) -> String {
+pub fn may_have(which: &str) -> String {
     format!(
         "Its device may have {which} that is not named here, since this one may not hold all facts, or could not read \
          them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys. Of keys that are \

@@ -14,7 +14,8 @@ TEAMS = "north/a", "north/b", "south/a"
 # They sign or store something. Their own tests have what they refuse.
 WRITING = """allowances battery bundles/catch-up bundles/vouch compaction consents console console-pairing cosignatures datagram declare-current
 declare-handed-in-again earlier-keys enrollment-batches enrollments facts facts-ahead handover/consent handover/late-copy
-handover/takeover meetings restart revocations revocations-for-later rosters signed-requests snapshots welcome"""
+handover/takeover meetings restart revocation-batches revocation-batches-for-later revocations revocations-for-later
+rosters signed-requests snapshots welcome"""
 # They describe this device, or hand out what it holds, and so claim nothing about the network.
 ABOUT_ITSELF = """activity arrivals bundles/checkpoint bundles/start coverage events export export/file export/orphans facts/{id}
 meetings metrics names openapi.json peers reach status"""
@@ -72,7 +73,7 @@ class EveryReading(TwoRegions):
         revocation-plan revocation-preview trusted welcome"""
         return {
             **{f"get {path}": keys for path in of_keys.split()},
-            **{f"get {path}": teams for path in ("cut-off", "roster", "team")},
+            **{f"get {path}": teams for path in ("cut-off", "recipients", "roster", "roster-history", "team")},
             **{f"get {path}": pairs for path in ("access", "allowed", "explain")},
             **{f"get {path}": [{}] for path in ("fleet", "handover/late-copy", "handover/needs", "replaced-keys")},
             **{f"get {path}": [{}, *({"scope": team} for team in TEAMS)] for path in ("devices", "revocations", "teams")},
@@ -82,6 +83,7 @@ class EveryReading(TwoRegions):
             "get search": [{"text": text} for text in ("tablet", "app", "north", "south")],
             "get successor-roster": [team | {"old": key, "new": "22" * 32} for key in self.keys for team in teams],
             "post summaries": [{"keys": [key]} for key in self.keys],
+            "post revocation-batch-plans": [{"keys": [key]} for key in self.keys],
             "post unenrolled": [{"keys": [key]} for key in self.keys],
             "post request-reviews": [{"requests": []}],
             "post verifications": [{"team": team, "signer": signer} for team, signer in self.signers],

@@ -4,8 +4,8 @@ use meetsync::fact::{Basis, Date, FactId, Key, Label, Role, Scope};
 use meetsync::{InForce, Staleness, Standing};
 use meetsync_admin::labels::LabelWarning;
 use meetsync_admin::{
-    Agreed, Conflict, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam, RevocationList,
-    TeamCoverage, TeamList, TeamView,
+    Agreed, Conflict, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam, PastRoster,
+    RevocationList, RosterHistory, RosterState, TeamCoverage, TeamList, TeamView,
 };
 
 /// Who a key is, for a row of a list.
@@ -160,4 +160,52 @@ struct Agreed {
     pub witness: Option<Key>,
     /// How long ago that meeting began. Without a witness, the last meeting that counted.
     pub age_seconds: u64,
+}
+
+/// A page of a team's history.
+#[uniffi::remote(Record)]
+struct RosterHistory {
+    /// The highest version first. A version has one entry for each signer and list of members.
+    pub rosters: Vec<PastRoster>,
+    /// The versions that have more rosters than are listed.
+    pub crowded_versions: Vec<u64>,
+    /// The version with which the next page starts, unless this is the last.
+    pub next: Option<u64>,
+}
+
+/// One signed list of a team's members.
+#[uniffi::remote(Record)]
+struct PastRoster {
+    /// Its version.
+    pub version: u64,
+    /// What it counts for now.
+    pub state: RosterState,
+    /// The fact.
+    pub id: FactId,
+    /// Its author.
+    pub signer: Key,
+    /// As its signer claims. A thief can choose any.
+    pub date: Date,
+    /// How many keys it lists.
+    pub member_count: u32,
+    /// The roster that it is compared with, of the next lower version that is held. Of several, it is the signer's own,
+    /// or else one that is live or cut off as this one is.
+    pub previous: Option<FactId>,
+    /// The keys that it lists and `previous` does not.
+    pub added: Vec<Key>,
+    /// The keys that `previous` lists and it does not.
+    pub removed: Vec<Key>,
+}
+
+/// What a roster counts for now.
+#[uniffi::remote(Enum)]
+enum RosterState {
+    /// It decides who may act for the team.
+    InForce,
+    /// It is live, and a higher version is in force.
+    Superseded,
+    /// A live roster of the same version lists other members, so neither counts.
+    InConflict,
+    /// Its signer, or a key above that, is revoked.
+    CutOff,
 }

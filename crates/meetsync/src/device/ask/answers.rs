@@ -23,6 +23,17 @@ impl Device {
         Ok(self.roster_in_force(team)?.value)
     }
 
+    /// The keys on the roster in force that may act for the team, such as for encrypting a file to them. A roster keeps
+    /// the keys that are revoked or cut off, and this does not. A privileged request: if the answer about any one of them
+    /// is refused, all are.
+    pub fn allowed_members(&self, team: &Scope) -> Result<Vec<Key>, Error> {
+        let (context, mut allowed) = (self.context_for_caller()?, Vec::new());
+        for key in context.roster(team)?.value.into_iter().flat_map(|roster| roster.members) {
+            allowed.extend(context.verdict(&key, Some(team))?.value.then_some(key));
+        }
+        Ok(allowed)
+    }
+
     /// As [`Device::is_trusted`], or with a team as [`Device::is_allowed`], saying what the answer rests on.
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, Error> {
         Ok(self.context_for_caller()?.verdict(key, team)?)

@@ -192,15 +192,22 @@ impl Device {
     ///
     /// A [`DiskError`] does not undo it: a revocation that was signed is kept, and takes effect once the disk takes it.
     pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
-        let (revocation, notice) = self.sign_revocation(plan, cosignatures)?;
+        let (revocation, notice) = self.sign_revocation(plan, cosignatures, None)?;
         let revocation = self.keep_with(revocation, notice)?;
-        if let Err(error) = self.note_revoked_here(plan.key) {
+        self.follow_up_revocations(&[plan.key]);
+        Ok(revocation)
+    }
+
+    /// Call it once this device has revoked `keys`. None of it may make that look like a failure.
+    pub(in crate::device) fn follow_up_revocations(&self, keys: &[Key]) {
+        if let Err(error) = self.note_revoked_here(keys) {
             tracing::debug!(%error, "could not note which later keys of the revoked one were known");
         }
-        if let Err(error) = self.repeat_word_of(plan.key) {
-            tracing::warn!(%error, "could not pass on which earlier keys the revoked one has named");
+        for key in keys {
+            if let Err(error) = self.repeat_word_of(*key) {
+                tracing::warn!(%error, "could not pass on which earlier keys the revoked one has named");
+            }
         }
-        Ok(revocation)
     }
 
     /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can
@@ -210,7 +217,7 @@ impl Device {
         plan: &RevocationPlan,
         cosignatures: Vec<Cosignature>,
     ) -> Result<Vec<Fact>, Error> {
-        let (revocation, notice) = self.sign_revocation(plan, cosignatures)?;
+        let (revocation, notice) = self.sign_revocation(plan, cosignatures, None)?;
         Ok(notice.into_iter().chain([revocation]).collect())
     }
 
@@ -283,11 +290,21 @@ impl Device {
         Err(Error::Caller(CallerError::NotEntitled))
     }
 
+    /// For plans that need no cosigners. They all get one date, since none is later than another.
+    pub(in crate::device) fn sign_revocations(
+        &self,
+        plans: &[RevocationPlan],
+    ) -> Result<Vec<(Fact, Option<Fact>)>, Error> {
+        let date = self.date_of_next_revocation(&self.trust()?);
+        plans.iter().map(|plan| self.sign_revocation(plan, Vec::new(), Some(date))).collect()
+    }
+
     /// A valid revocation, and its notice if it is due one.
     fn sign_revocation(
         &self,
         plan: &RevocationPlan,
         cosignatures: Vec<Cosignature>,
+        date: Option<Date>,
     ) -> Result<(Fact, Option<Fact>), Error> {
         let (trust, key) = (self.trust()?, plan.key);
         let charter = self.charter().as_charter().ok_or(CallerError::BadCharter)?;
@@ -305,7 +322,8 @@ impl Device {
         let body = Revocation::by(self.key(), key, charter, &ancestry, cosignatures);
         let author =
             Author { signer: &*self.0.identity.signer, network: self.network(), via: self.network() };
-        let revocation = author.sign(self.date_of_next_revocation(&trust), Body::Revocation(body))?;
+        let date = date.unwrap_or_else(|| self.date_of_next_revocation(&trust));
+        let revocation = author.sign(date, Body::Revocation(body))?;
         self.0.ledger.check(trust.view(), &revocation)??;
 
         let highest = trust.view().enrollments(&key)?.next().transpose()?;
@@ -365,8 +383,13 @@ impl Device {
 
     /// Stores both facts. On a full disk the first may be taken without the other.
     pub(super) fn keep_with(&self, fact: Fact, other: Option<Fact>) -> Result<Fact, Error> {
-        let facts = [&fact].into_iter().chain(&other).collect::<Vec<_>>();
-        is_in_force(self.0.ledger.add_own(&facts)?.into_iter().next()).map(|()| fact)
+        self.keep_with_notices(std::slice::from_ref(&fact), other.as_slice()).map(|()| fact)
+    }
+
+    /// Stores all in one commit. On a full disk `facts` may be taken without the `notices`.
+    pub(in crate::device) fn keep_with_notices(&self, facts: &[Fact], notices: &[Fact]) -> Result<(), Error> {
+        let mut intakes = self.0.ledger.add_own(&facts.iter().chain(notices).collect_vec())?.into_iter();
+        facts.iter().try_for_each(|_| is_in_force(intakes.next()))
     }
 
     pub(in crate::device) fn keep_all(&self, facts: &[Fact]) -> Result<(), Error> {

@@ -41,11 +41,11 @@ pub struct LaterKeys {
 }
 
 impl LaterKeys {
-    /// `others` says whether the search has read all words that can still travel.
-    fn new(trust: &Trust, keys: Vec<Key>, others: Absence) -> Result<Self, Error> {
+    /// `has_read_all` says whether the search has read all words that can still travel.
+    fn new(trust: &Trust, keys: Vec<Key>, has_read_all: bool) -> Result<Self, Error> {
         // A device can move to any scope, and no device knows that it had all that a revoked admin signed.
-        let lacks_only_cut_off = others.is_ok() && trust.view().has_revoked_admin()?;
-        Ok(Self { keys, is_complete: others.is_ok() && !lacks_only_cut_off, lacks_only_cut_off })
+        let lacks_only_cut_off = has_read_all && trust.view().has_revoked_admin()?;
+        Ok(Self { keys, is_complete: has_read_all && !lacks_only_cut_off, lacks_only_cut_off })
     }
 }
 
@@ -84,19 +84,24 @@ impl Device {
         // A backup can bring an earlier key back, and the device has then gone on from that one.
         let Findings { found: earlier, others } = self.search_earlier_keys(&key)?;
         let earlier = earlier.into_iter().map(|old| old.key);
-        let all = self.keys_after([key].into_iter().chain(earlier).collect())?;
+        self.unrevoked_keys_after([key].into_iter().chain(earlier).collect(), others.is_ok())
+    }
+
+    /// As [`Self::later_keys`], in one search. `known` has keys and their earlier keys, and `is_all` says that it lacks none of those.
+    pub(super) fn unrevoked_keys_after(&self, known: Vec<Key>, is_all: bool) -> Result<LaterKeys, Error> {
+        let all = self.keys_after(known)?;
         let (trust, mut keys) = (self.trust()?, Vec::new());
         for later in all.found {
             keys.extend((!trust.is_revoked(&later)?).then_some(later));
         }
-        LaterKeys::new(&trust, keys, all.others.and(others))
+        LaterKeys::new(&trust, keys, all.others.is_ok() && is_all)
     }
 
     /// The same, with those that are revoked.
     #[doc(hidden)]
     pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
         let Findings { found, others } = self.keys_after(vec![key])?;
-        LaterKeys::new(&self.trust()?, found, others)
+        LaterKeys::new(&self.trust()?, found, others.is_ok())
     }
 
     /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does
@@ -168,11 +173,15 @@ impl Device {
         Ok(moves)
     }
 
-    /// The later keys of `key`, revoked or not, by the words that [`Self::replaced_keys`] reads.
-    pub(super) fn moves_known(&self, key: Key) -> Result<Vec<Key>, Error> {
-        let mut keys = vec![key];
-        Verifier::default().follow(self.network(), &self.said_in_reach()?, &mut keys, |_| Ok(true))?;
-        Ok(keys.split_off(1))
+    /// The later keys of each of `keys`, revoked or not, by the words that [`Self::replaced_keys`] reads.
+    pub(super) fn moves_known(&self, keys: &[Key]) -> Result<Vec<Vec<Key>>, Error> {
+        let said = self.said_in_reach()?;
+        let after = |key: &Key| {
+            let mut keys = vec![*key];
+            Verifier::default().follow(self.network(), &said, &mut keys, |_| Ok(true))?;
+            Ok(keys.split_off(1))
+        };
+        keys.iter().map(after).collect()
     }
 
     fn said_in_reach(&self) -> Result<Said, Error> {

@@ -67,16 +67,18 @@ impl RevokedHere {
 }
 
 impl Device {
-    /// Call it once `key` is revoked. It writes only what the revocation does not show.
-    pub(in crate::device) fn note_revoked_here(&self, key: Key) -> Result<(), Error> {
-        let later_keys = self.moves_known(key)?;
+    /// Call it once `keys` are revoked. It writes only what the revocations do not show.
+    pub(in crate::device) fn note_revoked_here(&self, keys: &[Key]) -> Result<(), Error> {
+        let moves = self.moves_known(keys)?;
         let _turn = self.0.writing_notes.lock();
-        let mut revoked = RevokedHere::of(self);
-        if later_keys.is_empty() && revoked.signed_on(&self.store().view()?, &key)?.is_some() {
-            return Ok(());
+        let (mut revoked, mut has_changed) = (RevokedHere::of(self), false);
+        for (key, later_keys) in keys.iter().zip(moves) {
+            if !later_keys.is_empty() || revoked.signed_on(&self.store().view()?, key)?.is_none() {
+                revoked.entries.insert(*key, Entry { date: self.clock().date(), later_keys });
+                has_changed = true;
+            }
         }
-        revoked.entries.insert(key, Entry { date: self.clock().date(), later_keys });
-        revoked.save(self)
+        if has_changed { revoked.save(self) } else { Ok(()) }
     }
 
     /// For a store that is to replace that of `old`. Another's revocation of the same key may come first in it.

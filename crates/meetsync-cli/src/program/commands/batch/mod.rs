@@ -1,7 +1,9 @@
-//! Enrolling a folder of requests against a spreadsheet.
+//! Enrolling a folder of requests against a spreadsheet, and revoking the keys in one.
 
 mod cells;
 mod plan;
+mod reader;
+mod revoking;
 mod sheet;
 
 use std::fs;
@@ -9,7 +11,7 @@ use std::io::Write;
 use std::path::Path;
 
 use itertools::Itertools;
-use meetsync::fact::Role;
+use meetsync::fact::{Key, Role};
 use meetsync_cli::api::{EnrollRequest, RosterRequest};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
@@ -20,6 +22,7 @@ use crate::args::Batch;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::ProgressDisplay;
 use plan::{LeftOut, NextRoster, Plan, PlannedEnrollment};
+pub use revoking::revoke_all;
 
 const ENROLLMENTS_PER_COMMIT: usize = 500;
 
@@ -37,6 +40,16 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     let status = context.client()?.status()?.device;
     let needs_override = status.stale.is_some() && !args.even_if_stale;
     let needs_new_teams = !new_teams.is_empty() && !args.new_teams;
+    let unguarded = unguarded(&plan, status.key);
+    if !unguarded.is_empty() {
+        context.output.advise(&format!(
+            "WARNING: only this device and the admins above it could revoke {}: {}.\nSo that a standby admin can too, \
+             have them join with `meetsync invite --guardian STANDBY`. Once they are enrolled, `meetsync revoke-all \
+             --for-later` makes papers instead.",
+            count(unguarded.len(), "key"),
+            some(&unguarded)
+        ));
+    }
     if !args.dry_run && !plan.new.is_empty() {
         if needs_new_teams {
             let teams = some(&new_teams);
@@ -71,6 +84,7 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
         "already_enrolled": listed(&plan.done),
         "rosters": plan.rosters.iter().map(|next| &next.team).collect_vec(),
         "left_out": plan.left_out,
+        "unguarded": unguarded,
         "unlisted": plan.unlisted,
         "unread_columns": sheet.other_columns,
     });
@@ -87,6 +101,15 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     }
     describe::warn_if_new_devices_cannot_meet(context);
     Ok(Exit::of(plan.left_out.is_empty()))
+}
+
+/// The new requests whose guardians cannot revoke them without their sponsor.
+fn unguarded(plan: &Plan, sponsor: Key) -> Vec<String> {
+    let is_unguarded = |entry: &&PlannedEnrollment| {
+        let guardians = &entry.consent.guardians;
+        guardians.keys.iter().filter(|key| **key != sponsor).count() < guardians.quorum.max(1).into()
+    };
+    plan.new.iter().filter(is_unguarded).map(|entry| entry.row.request.clone()).collect()
 }
 
 /// The rosters are signed first. Listing a key that is not enrolled yet grants nothing, so an interrupted run

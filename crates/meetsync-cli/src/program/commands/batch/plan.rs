@@ -13,7 +13,8 @@ use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 
-use super::sheet::{self, SheetRow};
+use super::reader;
+use super::sheet::SheetRow;
 use crate::commands::{Context, describe, enrolling};
 use crate::failure::{Failure, Result};
 use crate::input;
@@ -183,7 +184,7 @@ fn check_reach(context: &Context, own: Key, rows: &[SheetRow]) -> Result<()> {
             row.scope.iter().chain(&row.team).find(|path| !scopes.iter().any(|own| own.holds(path)))?;
         Some((row.number, format!("this device is no admin of {outside}")))
     };
-    sheet::refuse(&rows.iter().filter_map(mistake).collect_vec())
+    reader::refuse(&rows.iter().filter_map(mistake).collect_vec())
 }
 
 fn teams_of(context: &Context, entries: &[PlannedEnrollment]) -> Result<HashMap<Scope, TeamView>> {
@@ -248,5 +249,5 @@ fn next_rosters(new: &[PlannedEnrollment], teams: &HashMap<Scope, TeamView>) -> 
             rosters.push(NextRoster { team: team.clone(), is_new: roster.is_none(), basis: *basis, members });
         }
     }
-    sheet::refuse(&mistakes).map(|()| rosters)
+    reader::refuse(&mistakes).map(|()| rosters)
 }

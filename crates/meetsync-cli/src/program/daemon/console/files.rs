@@ -19,6 +19,7 @@ const FILES: &[(&str, &str)] = &files![
     "flow.js",
     "guardians.js",
     "handover.js",
+    "history.js",
     "home.js",
     "key.js",
     "main.js",

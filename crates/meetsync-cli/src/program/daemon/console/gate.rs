@@ -30,6 +30,7 @@ const READS: &[&str] = &[
     "replaced-keys",
     "revocation-plan",
     "revocation-preview",
+    "roster-history",
     "search",
     "status",
     "successor-roster",

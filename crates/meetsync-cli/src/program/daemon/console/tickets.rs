@@ -9,13 +9,13 @@ use meetsync::fact::{Fact, Guardians, Key};
 use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, WholeRequest};
 use meetsync::{Device, Error, RequestReview};
 use meetsync_admin::bundle::{self, Bundle, Paper};
-use meetsync_admin::fact_file;
+use meetsync_admin::{DeviceExt, fact_file};
 use meetsync_cli::api::{ApiError, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::daemon::Node;
-use crate::daemon::routes::plumbing::{Json, LimitedBody, Reply, answer, respond};
+use crate::daemon::routes::plumbing::{Json, LimitedBody, Query, Reply, answer, respond};
 use crate::failure::{Failure, Result};
 use crate::input;
 use crate::qr::Qr;
@@ -92,10 +92,22 @@ fn revoked_by(bundle: &[u8]) -> Result<Vec<Key>> {
     Ok(facts.filter_map(|fact| fact.revoked_key()).unique().collect())
 }
 
-/// It proposes no guardians.
-pub async fn invitation(State(node): State<Arc<Node>>) -> Reply {
-    answer(node, |node| {
-        let invitation = Invitation::new(node.device.charter(), &*node.signer, Guardians::default());
+#[derive(Deserialize)]
+pub struct Standby {
+    guardian: Option<Key>,
+}
+
+/// It proposes one guardian, who can then revoke the new key alone, or none.
+pub async fn invitation(State(node): State<Arc<Node>>, Query(Standby { guardian }): Query<Standby>) -> Reply {
+    answer(node, move |node| {
+        let guardians = match guardian {
+            Some(key) => {
+                node.device.inspect()?.standing(&key)?.check_may_guard(key)?;
+                Guardians::new(vec![key], 1)
+            }
+            None => Guardians::default(),
+        };
+        let invitation = Invitation::new(node.device.charter(), &*node.signer, guardians);
         Ok(json!({ "ticket": invitation.map_err(Error::from)?.to_text() }))
     })
     .await

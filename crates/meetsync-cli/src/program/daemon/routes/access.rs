@@ -3,12 +3,12 @@
 use axum::extract::State;
 use meetsync::{Accepted, AccessError};
 use meetsync_cli::api::{
-    AccessQuery, Agreed, ApiError, Decision, Hex, KeyQuery, MustDisconnect, NewChallenge, SignedRequest,
-    ToSign, ToVerify,
+    AccessQuery, Agreed, ApiError, Decision, Hex, KeyQuery, MustDisconnect, NewChallenge, Recipients,
+    RecipientsQuery, SignedRequest, ToSign, ToVerify,
 };
 
-use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer};
+use super::{Shared, decisions};
 
 /// May this key act for this team, as a member or as an admin? A no says why. Refused when stale.
 #[utoipa::path(get, path = "/v1/access", params(AccessQuery), responses((status = OK, body = Decision)))]
@@ -34,6 +34,19 @@ pub async fn access(
 #[utoipa::path(get, path = "/v1/must-disconnect", params(KeyQuery), responses((status = OK, body = MustDisconnect)))]
 pub async fn must_disconnect(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| Ok(MustDisconnect { must_disconnect: node.device.must_disconnect(&key)? })).await
+}
+
+/// The keys on the roster in force that may act for the team, for encrypting a file to them. Refused if any answer is stale.
+#[utoipa::path(get, path = "/v1/recipients", params(RecipientsQuery), responses((status = OK, body = Recipients)))]
+pub async fn recipients(
+    State(node): Shared,
+    Query(RecipientsQuery { team, news_within }): Query<RecipientsQuery>,
+) -> Reply {
+    answer(node, move |node| {
+        let keys = node.device.with_news_within(news_within).allowed_members(&team)?;
+        Ok(Recipients { recipients: keys.iter().map(meetsync_cli::keys::ssh_public).collect(), keys })
+    })
+    .await
 }
 
 /// A challenge for a signed request to answer. It is good for one yes, within two minutes.
@@ -64,14 +77,18 @@ pub async fn sign_request(State(node): Shared, Json(asked): Json<ToSign>) -> Rep
 )]
 pub async fn verify_request(State(node): Shared, Json(asked): Json<ToVerify>) -> Reply {
     let device = node.device.with_news_within(asked.news_within);
-    answer(node, move |_| match device.verify_request(&asked.request.0, &asked.team, asked.need) {
-        Ok(Accepted { signer, body, witness, age_seconds, unrevoked_as_of }) => Ok(Decision::Allowed {
-            key: signer,
-            body: Some(Hex(body)),
-            agreed: Agreed { witness, age_seconds },
-            unrevoked_as_of,
-        }),
-        Err(other) => no_or_error(other),
+    answer(node, move |_| {
+        let decision = device.verify_request(&asked.request.0, &asked.team, asked.need);
+        decisions::log(&device, &asked.request.0, &asked.team, asked.need, &decision);
+        match decision {
+            Ok(Accepted { signer, body, witness, age_seconds, unrevoked_as_of }) => Ok(Decision::Allowed {
+                key: signer,
+                body: Some(Hex(body)),
+                agreed: Agreed { witness, age_seconds },
+                unrevoked_as_of,
+            }),
+            Err(other) => no_or_error(other),
+        }
     })
     .await
 }

@@ -3,8 +3,8 @@
 use std::str::FromStr;
 
 use axum::extract::State;
-use meetsync_admin::{DeviceExt, Page};
-use meetsync_cli::api::{ApiError, DeviceList, Held, ListQuery, RevocationList, TeamList};
+use meetsync_admin::{DeviceExt, Page, RosterHistory};
+use meetsync_cli::api::{ApiError, DeviceList, Held, HistoryQuery, ListQuery, RevocationList, TeamList};
 
 use super::Shared;
 use super::plumbing::{Query, Reply, bad_request, show};
@@ -28,6 +28,16 @@ pub async fn teams(State(node): Shared, Query(query): Query<ListQuery>) -> Reply
 pub async fn revocations(State(node): Shared, Query(query): Query<ListQuery>) -> Reply {
     let (scope, page) = (query.scope.clone(), page(query)?);
     show(node, scope, move |node| Ok(node.device.inspect()?.list_revocations(page)?)).await
+}
+
+/// Every roster of a team that is held, live or cut off, with its signer and what it changed.
+#[utoipa::path(get, path = "/v1/roster-history", params(HistoryQuery), responses((status = OK, body = Held<RosterHistory>)))]
+pub async fn roster_history(
+    State(node): Shared,
+    Query(HistoryQuery { team, from, limit }): Query<HistoryQuery>,
+) -> Reply {
+    let limit = limit.unwrap_or(usize::MAX);
+    show(node, Some(team.clone()), move |node| Ok(node.device.roster_history(&team, from, limit)?)).await
 }
 
 fn page<Cursor: FromStr>(

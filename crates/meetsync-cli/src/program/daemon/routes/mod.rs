@@ -3,8 +3,10 @@
 mod access;
 mod admin;
 mod arguments;
+mod batches;
 mod browsing;
 mod datagrams;
+mod decisions;
 mod duplicates;
 mod earlier_keys;
 mod facts;
@@ -58,6 +60,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(looking::roster))
         .routes(routes!(access::access))
         .routes(routes!(access::must_disconnect))
+        .routes(routes!(access::recipients))
         .routes(routes!(access::challenge))
         .routes(routes!(access::sign_request))
         .routes(routes!(access::verify_request))
@@ -81,6 +84,9 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(signing::cosign))
         .routes(routes!(signing::revoke, lists::revocations))
         .routes(routes!(signing::revoke_later))
+        .routes(routes!(batches::plan_revocations))
+        .routes(routes!(batches::revoke_all))
+        .routes(routes!(batches::papers))
         .routes(routes!(admin::keys))
         .routes(routes!(admin::unenrolled))
         .routes(routes!(admin::successor_roster))
@@ -117,6 +123,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(listing::summaries))
         .routes(routes!(lists::devices))
         .routes(routes!(lists::teams))
+        .routes(routes!(lists::roster_history))
         .routes(routes!(outlook::reach))
         .routes(routes!(outlook::cut_off))
         .routes(routes!(outlook::coverage))

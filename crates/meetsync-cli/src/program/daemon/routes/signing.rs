@@ -153,7 +153,7 @@ pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> 
 }
 
 /// A revocation that the disk has declined waits in the home, so this failure does not mean that nothing will happen.
-fn say_it_may_follow(error: meetsync::Error) -> ApiError {
+pub fn say_it_may_follow(error: meetsync::Error) -> ApiError {
     let is_of_disk = matches!(error, meetsync::Error::Disk(_));
     let mut error = ApiError::from(error);
     if is_of_disk {

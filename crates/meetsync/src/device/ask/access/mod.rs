@@ -104,6 +104,29 @@ pub struct Accepted {
     pub unrevoked_as_of: Option<Clearance>,
 }
 
+impl Accepted {
+    /// What a log keeps of it.
+    pub fn origin(&self) -> RequestOrigin {
+        RequestOrigin::new(self.signer, &self.body)
+    }
+}
+
+/// Who has signed a request, and what. It is for a log, and is no permission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct RequestOrigin {
+    /// The key whose signature it bears.
+    pub signer: Key,
+    /// The BLAKE3 hash of its body.
+    pub body_hash: [u8; 32],
+}
+
+impl RequestOrigin {
+    fn new(signer: Key, body: &[u8]) -> Self {
+        Self { signer, body_hash: blake3::hash(body).into() }
+    }
+}
+
 impl Device {
     /// The most that [`Device::sign_request`] signs. For more, sign its hash.
     pub const MAX_REQUEST_BODY_BYTES: usize = crate::fact::limits::MAX_REQUEST_BODY_BYTES;
@@ -204,6 +227,13 @@ impl Device {
         // Only a yes spends the challenge, or anyone who had overheard it could spend it.
         self.0.challenges.lock().spend(challenge, asked, now())?;
         Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds, unrevoked_as_of })
+    }
+
+    /// For the log of a request that got no yes. `None` if it is malformed or badly signed.
+    pub fn origin_of_request(&self, request: &[u8]) -> Option<RequestOrigin> {
+        let envelope =
+            Envelope::decode(request).filter(|envelope| envelope.is_well_signed(self.network()))?;
+        Some(RequestOrigin::new(envelope.claims.signer, envelope.body))
     }
 
     /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off,

@@ -7,16 +7,46 @@ import { banner, button, el, keyList, row, rows, standingBadge, steps, who, whol
 import { showTicket } from "./qr.js";
 import { MAY_HAVE_A_ROSTER, isInConflict } from "./roster.js";
 import { scan } from "./scan.js";
-import { isAdmin, maySign, ownPlace } from "./search.js";
+import { devicesOf, isAdmin, maySign, ownPlace } from "./search.js";
 
 const MAX_LABEL_BYTES = 64;
+const MAX_STANDBY_ADMINS = 8;
 
 const scanRequest = () => scan("Scan its answer", "The other device shows a code once it has scanned the invitation.");
 
-export const addDevice = () =>
+// The other admins of this device's own scopes, but for those whom it has enrolled, since they are cut off with it.
+async function standbyAdmins() {
+  const own = await ownPlace();
+  const devices = (await Promise.all(own.adminOf.map((scope) => devicesOf(scope)))).flat();
+  const isStandby = ({ key, role, standing, sponsor }) =>
+    role === "admin" && standing === "trusted" && sponsor && key !== own.key && sponsor !== own.key;
+  return devices.filter(isStandby).slice(0, MAX_STANDBY_ADMINS);
+}
+
+// Nobody is chosen beforehand, since the thief of a guardian can revoke every key that it guards.
+async function guardianChoice(chosen) {
+  const admins = await standbyAdmins().catch(() => []);
+  const choice = ({ key }) =>
+    checkbox(["Let ", who(key), " revoke it too"], {
+      checked: key === chosen,
+      onchange: () => invite(key === chosen ? undefined : key),
+    });
+  return (
+    admins.length > 0 && [
+      el("h3", "If it is stolen while you are away"),
+      admins.map(choice),
+      el("p.quiet", "Choose your standby admin before the code is scanned. It lasts for good, and a thief of that admin's device could use it too."),
+    ]
+  );
+}
+
+export const addDevice = () => invite();
+
+const invite = (guardian) =>
   step("Add or rescue a device", async () => [
     steps("Scan this invitation with the other device.", "It answers with a code of its own. Scan that here."),
-    await showTicket((await get("/console/invitation")).ticket),
+    await showTicket((await get("/console/invitation", guardian ? { guardian } : {})).ticket),
+    await guardianChoice(guardian),
     actions(cancel(), button("link.solid", "Scan its answer", scanRequest)),
   ]);
 

@@ -2,6 +2,7 @@
 
 import { allowanceRow } from "./allowance.js";
 import { get } from "./api.js";
+import { historyCard } from "./history.js";
 import {
   STANDINGS,
   banner,
@@ -43,7 +44,10 @@ export async function keyView(key, status) {
   );
   return columns(
     [about, revocations.map(reachCard), warning && card("Allowance", rows([await allowanceRow(warning)]))],
-    chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
+    [
+      chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
+      own?.scope && (await historyCard(own.scope, key)),
+    ],
   );
 }
 

@@ -1,0 +1,178 @@
+//! Revoking the keys in a spreadsheet, now or on paper for later.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use itertools::Itertools;
+use meetsync::fact::Key;
+use meetsync::{BatchObstacle, BatchPlan, LeftOutKey};
+use meetsync_admin::KeyPaper;
+use meetsync_cli::Client;
+use meetsync_cli::folder::AtPath;
+use serde_json::json;
+
+use super::{count, reader};
+use crate::args::RevokeAll;
+use crate::commands::{Context, KeyNames, revoking};
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{self, ProgressDisplay};
+
+/// Too many for a thief to make a key that begins like another.
+const MIN_DIGITS: usize = 16;
+/// Each paper is synced, and syncs that wait together share one flush of the disk.
+const PAPER_WRITERS: usize = 32;
+
+pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
+    let (mut client, mut row_of) = (context.client()?, HashMap::new());
+    // A thief can copy a label, so no other column is read.
+    let sheet = reader::read(&args.sheet, &["key"], |number, cells| {
+        let key = match key_in(&mut client, cells.get("key").copied().unwrap_or_default())? {
+            Ok(key) => key,
+            Err(why) => return Ok(Err(why)),
+        };
+        Ok(row_of
+            .insert(key, number)
+            .map_or(Ok(key), |earlier| Err(format!("row {earlier} names the same key"))))
+    })?;
+    if sheet.rows.is_empty() {
+        return Err(Failure::usage(
+            "nothing was signed, since the sheet has no row below the columns' names",
+        ));
+    }
+    let held = client.plan_revocations(sheet.rows.clone())?;
+    let plan = &held.shown;
+    let unknown = plan.left_out.iter().filter(|one| one.why == BatchObstacle::Unknown);
+    reader::refuse(
+        &unknown.filter_map(|one| Some((*row_of.get(&one.key)?, one.why.to_string()))).collect_vec(),
+    )?;
+
+    let names = context.names();
+    let left_out = plan.left_out.iter().map(|one| &one.key);
+    names.look_up(&plan.to_revoke.iter().chain(left_out).chain(&plan.later_keys.keys).copied().collect_vec());
+    let account = |verb| account(&names, plan, &row_of, verb);
+    let (would, to_do, done, question) = match args.for_later {
+        None => ("Would revoke", "To revoke", "Revoked", "Revoke them? It cannot be undone."),
+        Some(_) => (
+            "Would put on paper",
+            "To put on paper",
+            "Put on paper",
+            "Make papers with which anyone can revoke them? They cannot be withdrawn.",
+        ),
+    };
+    let signs = !args.dry_run && !plan.to_revoke.is_empty();
+    if signs {
+        if !args.yes {
+            context.output.confirm(&format!("{}\n{question}", account(to_do)))?;
+        }
+        let _progress = ProgressDisplay::start("Signing the revocations");
+        match &args.for_later {
+            Some(folder) => write_papers(&mut client, plan, &row_of, folder)?,
+            None => drop(client.revoke_all(plan.to_revoke.clone()).inspect_err(|_| {
+                context
+                    .output
+                    .advise("Some keys may be revoked, and others not. Running this again revokes the rest.");
+            })?),
+        }
+    }
+    let value =
+        json!({ "dry_run": args.dry_run, "revoked": signs && args.for_later.is_none(), "plan": held });
+    context.output.result(&value, &account(if args.dry_run { would } else { done }))?;
+    if signs {
+        context.output.advise(&match &args.for_later {
+            Some(folder) => format!(
+                "Nothing is revoked, and nothing was stored. Whoever gives a file in {} to `meetsync import` revokes \
+                 that device.\nLock them up away from those devices, and delete every other copy.",
+                folder.display()
+            ),
+            None => "They are in force here. Other devices learn of them as they meet: meet as many as you can.\n\
+                     For those out of range, `meetsync export --urgent FILE` makes a file. A text or a QR code holds only a few."
+                .into(),
+        });
+    }
+    Ok(Exit::of(plan.left_out.is_empty()))
+}
+
+/// The key that a cell means, or the mistake in it.
+fn key_in(client: &mut Client, cell: &str) -> Result<Result<Key, String>> {
+    const AS_TEXT: &str =
+        "a spreadsheet has turned the key into a number; copy it again, into a column of text";
+    let digits = cell.to_ascii_lowercase();
+    if let Ok(key) = digits.parse() {
+        return Ok(Ok(key));
+    }
+    let is_number = digits.replace(',', ".").parse::<f64>().is_ok();
+    let is_hex = digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    if !is_hex || !(MIN_DIGITS..64).contains(&digits.len()) {
+        return Ok(Err(match digits.is_empty() {
+            true => "it names no key".into(),
+            false if is_number && !is_hex => AS_TEXT.into(),
+            false => format!(
+                "the key must be {MIN_DIGITS} to 64 hex digits; `meetsync list devices --csv` gives all 64"
+            ),
+        }));
+    }
+    Ok(match client.keys(&digits)?[..] {
+        [key] => Ok(key),
+        [] if is_number => Err(format!("no key that is known here begins with {digits}. Perhaps {AS_TEXT}")),
+        [] => Err(format!("no key that is known here begins with {digits}")),
+        _ => Err(format!("several keys begin with {digits}; give more digits")),
+    })
+}
+
+/// A file is named by its key, so a second run replaces it with one that is as good.
+fn write_papers(
+    client: &mut Client,
+    plan: &BatchPlan,
+    row_of: &HashMap<Key, usize>,
+    folder: &Path,
+) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder).at(folder)?;
+    // An earlier key is on its device's paper, unless that device is revoked already and so gets none.
+    let has_paper: HashSet<_> = plan.to_revoke.iter().filter(|key| row_of.contains_key(key)).collect();
+    let covered: HashSet<_> =
+        plan.earlier_keys.iter().filter(|old| has_paper.contains(&old.of)).map(|old| old.key).collect();
+    let keys = plan.to_revoke.iter().filter(|key| has_paper.contains(key) || !covered.contains(key));
+    let papers = client.papers(keys.copied().collect())?;
+    std::thread::scope(|scope| {
+        let parts = papers.chunks(papers.len().div_ceil(PAPER_WRITERS).max(1));
+        let write = |part: &[KeyPaper]| part.iter().try_for_each(|one| write_paper(folder, one));
+        let writers = parts.map(|part| scope.spawn(move || write(part))).collect_vec();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("writing a file does not panic"))
+    })?;
+    Ok(fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?)
+}
+
+fn write_paper(folder: &Path, KeyPaper { key, paper, .. }: &KeyPaper) -> Result<()> {
+    let (path, unfinished) = (folder.join(format!("{key}.paper")), folder.join(format!("{key}.unfinished")));
+    let _ = fs::remove_file(&unfinished);
+    output::write_new(&unfinished, format!("{paper}\n").as_bytes())?;
+    Ok(fs::rename(&unfinished, &path).at(&path)?)
+}
+
+/// Every key is named, since a spreadsheet also saves the rows that a filter hides. The totals come last, beside the question.
+fn account(names: &KeyNames, plan: &BatchPlan, row_of: &HashMap<Key, usize>, verb: &str) -> String {
+    let named = |key: &Key| match row_of.get(key) {
+        Some(row) => format!("row {row}: {}", names.label(key)),
+        None => format!("an EARLIER KEY of one of them: {}", names.label(key)),
+    };
+    let mut lines = plan.to_revoke.iter().map(|key| format!("  {}", named(key))).collect_vec();
+    lines.push(match plan.to_revoke.len() {
+        0 => "There is nothing new to revoke.".into(),
+        all => format!("{verb}: {}, with any subkeys below.", count(all, "key")),
+    });
+    if !plan.already_revoked.is_empty() {
+        lines.push(format!("Revoked already: {}.", count(plan.already_revoked.len(), "key")));
+    }
+    if !plan.left_out.is_empty() {
+        lines.push(format!("Left out, and NOT REVOKED: {}.", count(plan.left_out.len(), "key")));
+        lines.extend(plan.left_out.iter().map(|LeftOutKey { key, why }| format!("  {}: {why}", named(key))));
+    }
+    let mut notes = revoking::describe_later(names, &plan.later_keys);
+    notes.extend((!plan.has_all_earlier_keys).then(|| revoking::may_have("an EARLIER KEY")));
+    if !notes.is_empty() {
+        lines.push(format!("About one or more of these keys:\n{}", notes.join("\n")));
+    }
+    lines.join("\n")
+}
