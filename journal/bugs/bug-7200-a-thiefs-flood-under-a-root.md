@@ -18,4 +18,4 @@ Status: fixed
 
 **Cost.** A carrier of a lower admin's thousands of revocations again names them only slice by slice, and the receiver looks up 4,096, as in release 0.2.0. That is part of [bug 7201](bug-7201-keys-below-a-carrier-that-are-not-named.md).
 
-**Left, by reading.** If the carrier has lately revoked over 512 of its own, a thief's flood can make up the surplus, although the peer holds those. Its subtree is then refused after a cut meeting.
+**Left, by reading.** If the carrier has lately revoked over 512 of its own, a thief's flood can make up the surplus, although the peer holds those. Its subtree is then refused after a cut meeting. The fix of bug 7201 has since replaced that guess by a digest, which no flood changes.

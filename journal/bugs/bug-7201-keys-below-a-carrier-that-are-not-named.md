@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: open (wrong yes). It takes a meeting that is cut while a carrier brings the revocations of subkeys below it, or of hundreds of devices below it. An earlier agreement can still give a yes for those that have neither crossed nor been named. Let the two devices meet again until the meeting is complete.
+Status: open (wrong yes). It takes a cut meeting with a carrier, such as a root or a coordinator, that holds over 256 revoked keys below it, from more than eight sponsors. An earlier agreement can still give a yes for a revoked key that a lower sponsor has enrolled, if the search has not found it yet. Let the two devices meet again until the meeting is complete.
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 
@@ -16,6 +16,50 @@ Fewer than ten keys are not named either, nor all of the thousands that a carrie
 
 **Why it is not forced.** The argument for the limit is that a refusal would let a thief stop answers anywhere. That does not hold below a carrier that has proved its key: its thief could as well revoke those keys. The carrier had seconds in which to say so, and the gate had stored hundreds of its revocations.
 
-**A fix** would have the carrier name, right after the handshake, the lowest subtrees below it in which the two may differ in revocations. It must not name its own key for a thief's flood ([bug 7200](bug-7200-a-thiefs-flood-under-a-root.md)). That needs a new form of the message, and was not built.
+## The fix for the near sponsors
 
-**Tests.** The last two in `thieves/witnesses/cut_short.rs` are marked.
+All three rows above now leave no yes in the library's tests. They were not repeated on real daemons. The carrier no longer waits to learn what the peer lacks. Once a meeting turns out to be long, it gives an **account** of each tier of marks (`meeting/transfer/called_revoked.rs`). It goes down its subtree, nearest sponsor first, and names all of each sponsor's revoked keys, up to 256 in all. For the eight largest sponsors that do not fit, and always for itself, it sends a digest of the marks directly under that sponsor (optional message 79).
+
+The receiver refuses the named keys that it still trusts, now subkeys too. Where a digest differs, it refuses that sponsor's keys of that tier. That ends as soon as the digests are equal or those marks are agreed, or else with a later meeting with any witness.
+
+**Deleted:** the carrier's own key as a name, its guess from the two counts, its count of its own names, and the receiver's exception for that key. Those had bred [bug 7200](bug-7200-a-thiefs-flood-under-a-root.md) and what was left of it.
+
+### Options
+
+These were weighed by reading, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Refuse below a proved peer until its marks are agreed, always or when the counts or an estimator differ | It needs no message and no names. But neither can place a difference below a root, so one thief's flood stops all answers, as in bug 7200 |
+| Refuse a sponsor's keys once ten of its revocations have crossed | It misses the sponsors of which none has crossed, and refuses a whole team where 200 names refuse nobody who is honest |
+| Name a lower sponsor in the old message | Release 0.2.0 would refuse that sponsor itself, even after a complete meeting |
+| One digest for all that lies below a sponsor, or for all that did not fit | A thief's flood changes it |
+| Digests alone, with no names | One revocation that has not crossed would stop a whole team |
+| Names, and else a digest for each sponsor | Chosen |
+
+**The attack on the rule.** An independent check made three points, and each changed the design. The account must not hold up a short burst of revocations, so it follows the first reply, repeats none of its names, and is left out for members when the sketch or a guess has shown the difference. A digest also differs if the receiver is ahead or partial, so spans that either does not keep are skipped, only one tier of the sponsor's keys is refused, and agreement takes the refusal back at once. And the receiver's reads are bounded: 16 digests in a meeting.
+
+**A wrong guess.** The first draft took `is_live` for proof that the sponsor lies below the peer. That only says that no key on a chain is revoked, so a thief could have appended any admin to its own chain. The receiver now looks the chain up, and a test tries it.
+
+The first build also sent an account beside a backlog to a peer that takes only one page of news, which a test of that peer's bounds caught. Such a peer ignores the names of subkeys, so that trigger now waits for its word that it takes more.
+
+### What it costs
+
+| case | honest keys that are refused after a cut |
+| --- | --- |
+| an admin's 200 revoked devices; a few subkeys behind 400 other revocations | 0 |
+| a thief's flood, beside a carrier whose 600 revocations the gate holds | 0. The earlier rule could refuse her team |
+| a root with 1,000 in one team, 106 in three others, and a flood at the gate | those that the one team's admin has enrolled, and none in the other teams |
+| a tablet's 800 subkeys | its other subkeys |
+| a gate that is only ahead of the carrier, under a sponsor whose keys did not fit | that sponsor's keys of that tier, until those marks are agreed. For a root with over 256 revoked keys of her own enrolling, that is all that depends on her |
+
+The first three rows and the end of the last are asserted by tests. A thief can add one case: by revoking itself it changes its sponsor's digest, until that one revocation has crossed.
+
+An idle or ordinary meeting has no account, and a carrier with no revoked key below it sends nothing. Otherwise, by arithmetic, it is 8 bytes for each revoked key below the carrier, and at most about 3.5 KB for each tier. Beside a live flood that is paid in every meeting.
+
+### What is left
+
+- **Far sponsors.** Beyond 256 names and 8 digests, a key is named only when the search finds it, as before. The keys that the carrier has enrolled itself are always covered. A thief below the carrier can use up the places of farther sponsors, and the digests. Some bound seems forced, since a few bytes cannot speak for 2,500 teams, and a refusal for the rest is bug 7200. But no two histories with the same bytes were given, so this stays open.
+- **A cut before the account has crossed** is part of [bug 78](bug-78-a-cut-meeting.md).
+
+**Tests.** The last two in `thieves/witnesses/cut_short.rs` have lost their marks. `cut_short_accounts.rs` has the new cases, and a marked one for the far sponsors.

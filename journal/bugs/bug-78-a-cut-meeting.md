@@ -1,6 +1,6 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
-Status: limit A. A meeting with a carrier is cut before a revocation has crossed, and the key is not below the carrier, or the cut comes before the carrier has proved its own key. An earlier agreement then still gives a yes. A thief can send the same unsigned count, sketch and names without any revocation, so a refusal would let it stop answers anywhere.
+Status: limit A. A meeting with a carrier is cut before a revocation has crossed, and the key is not below the carrier, or the cut comes before the carrier has proved its own key and, within the next few round trips, told of the revoked keys below it. An earlier agreement then still gives a yes. A thief can send the same unsigned count, sketch and names without any revocation, so a refusal would let it stop answers anywhere.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -65,6 +65,8 @@ A carrier now names the admins and devices below its own key ahead of ten or mor
 **Left.** The cut can come before the names. Thousands are not all named at once: of 4,000, a cut left 163 refused and 2,348 trusted. `no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_…` is marked. Fewer than ten are not named, since they fit one message, and neither are subkeys. The device remembers 512, shared down the tree. A named key's other sponsor still gives it a yes, and a named admin's rosters stay in force. A later witness that has not heard gives the yes again, which is limit B.
 
 ## Widening in place of dropping
+
+The carrier's own key as a name has since given way to [an account for each sponsor](bug-7201-keys-below-a-carrier-that-are-not-named.md#the-fix-for-the-near-sponsors).
 
 - A device that would remember over 512 such keys replaces those of the busiest subtree by that subtree. None is dropped.
 - A carrier names its own key if the peer's count shows that it lacks over 512 of the latest revocations below her. The peer then refuses all admins and devices below her, until the two agree on those marks or a later meeting does.

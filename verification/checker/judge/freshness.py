@@ -1,9 +1,10 @@
 """A privileged answer needs a recent meeting with a witness, since the start of this very process. Nothing else needs one."""
 import math
 from bisect import bisect_left
+from typing import Any
 
 from .gap import witness_may_warn
-from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
+from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, History, Run
 from .lost_rosters import witness_lacks_roster
 from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
@@ -115,7 +116,7 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 may_be_unconfirmed = reason == "unconfirmed" and (call.start < confirmed_at and may_concern_first_branch(history, call) or may_lack_second_word(history, call))
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and (
                     may_rest_on_unsettled(history, meeting, call, before, after) or witness_lacks_roster(history, call, meeting, witness)
-                    or witness_may_warn(history, call, meeting, witness))
+                    or witness_may_warn(history, call, meeting, witness) or may_be_called_revoked(history, call, meeting))
                 may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
                 is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
                 # `reasons.py` judges whether the device can be shut out.
@@ -160,6 +161,16 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
     above = {each for lineage in catalog.lineages(key or history.keys[call.run.device]) for each in lineage[1:]}
     bodies = (catalog.body(id) for each in subtrees for id in catalog.enrollments.get(each, ()))
     return bool(subtrees & above) or team is not None and any(body["role"] == "admin" and within(team, body["scope"]) for body in bodies)
+
+
+def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
+    """The refusal names a revoked key on the asked key's chain, and a peer above that key has been met after `since` began."""
+    catalog, asked, named = history.catalog, call.args.get("key"), call.staleness.get("subtree")
+    if not (asked and named and catalog.revocations.get(named) and named in {asked}.union(*catalog.lineages(asked))):
+        return False
+    above = set().union(*catalog.lineages(named)) - {named}
+    is_between = lambda visit: since.start - history.skew <= visit.end and visit.start <= call.end + history.skew
+    return any(is_between(visit) and history.keys[visit.peer.device] in above for visit in call.run.visits)
 
 
 def may_concern_first_branch(history, call):

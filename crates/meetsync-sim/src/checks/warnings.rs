@@ -12,6 +12,8 @@ use super::{Observer, Question};
 pub struct Warnings {
     /// A peer, and the first bytes of a key that it has called revoked.
     revoked: Vec<(Key, [u8; 8])>,
+    /// A sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
+    digested: Vec<(Key, bool)>,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
 }
 
@@ -42,6 +44,10 @@ impl Warnings {
             Message::Revoked(names) | Message::News(NewsMessage::RevokedBelow(names)) => {
                 self.revoked.extend(names.0.iter().map(|name| (peer, *name)))
             }
+            Message::RevokedUnder(digests) => {
+                let below = digests.0.iter().filter(|it| it.sponsor.contains(&peer));
+                self.digested.extend(below.filter_map(|it| Some((*it.sponsor.last()?, it.are_subkeys))))
+            }
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
@@ -52,14 +58,21 @@ impl Warnings {
         !self.lacked.is_empty()
     }
 
-    /// Whether a peer above `key` has called it revoked, on a live chain of the key that is asked about.
+    /// Whether a peer above `key` has called it revoked, by name or by a digest, on a live chain of the key that is asked about.
     pub fn call_revoked(&self, held: &Model, question: &Question, key: Key) -> bool {
         let Some(asked) = question.key() else { return false };
         let has_called = |above: &[Key]| {
             self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && above.contains(peer))
         };
-        let mut chains = held.live_grants(asked).map(|grant| grant.chain_to(asked));
-        chains.any(|chain| chain.iter().position(|it| *it == key).is_some_and(|at| has_called(&chain[..at])))
+        held.live_grants(asked).any(|grant| {
+            let (chain, is_subkey) = (grant.chain_to(asked), key == asked && grant.role == Role::Subkey);
+            let is_digested =
+                |above: &[Key]| above.last().is_some_and(|it| self.digested.contains(&(*it, is_subkey)));
+            chain
+                .iter()
+                .position(|it| *it == key)
+                .is_some_and(|at| has_called(&chain[..at]) || is_digested(&chain[..at]))
+        })
     }
 
     /// Whether a witness has lacked a live roster that could decide, and that is not held either.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::meeting::wire::{Channel, List, Message, NewsMessage};
+use meetsync::meeting::wire::{Channel, List, Message, NewsMessage, SponsorDigest};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
@@ -120,7 +120,13 @@ fn rare_messages() -> Vec<Message> {
     let news = [NewsMessage::Names, NewsMessage::Want, NewsMessage::RevokedBelow, NewsMessage::Orphans];
     let lacks = Message::Lacks(List(vec![(Default::default(), meetsync::fact::Scope::ALL, 7, Some([7; 3]))]));
     let no_room = Message::NoRoom(List(vec![[meetsync::fact::Key([7; 32]); 2].into_iter().collect()]));
-    news.into_iter().map(|news| Message::News(news(List(vec![[7; 8]])))).chain([no_room, lacks]).collect()
+    let sponsor = [meetsync::fact::Key([7; 32])].into_iter().collect();
+    let under =
+        Message::RevokedUnder(List(vec![SponsorDigest { sponsor, are_subkeys: true, fingerprint: [7; 16] }]));
+    news.into_iter()
+        .map(|news| Message::News(news(List(vec![[7; 8]]))))
+        .chain([no_room, lacks, under])
+        .collect()
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {

@@ -1,4 +1,4 @@
-//! An admin or a device that a peer above it has called revoked. Only those count: its thief could as well revoke them.
+//! A key that a peer above it has called revoked. Only those count: its thief could as well revoke them.
 
 use std::time::Duration;
 
@@ -15,10 +15,13 @@ pub(crate) enum CalledRevoked {
     Known(Subtree),
     /// The first bytes of a key that could not be looked up, since a read failed.
     Unread { peer: Subtree, name: [u8; 8] },
-    /// All the admins and devices below this key, in place of too many.
+    /// All the keys below this one, in place of too many.
     Below(Subtree),
     /// The same at or below the peer of a running meeting. When that ends, it gives way to the keys that are still trusted.
     WhileMeeting { above: Subtree, meeting: u64 },
+    /// The subkeys, or else the admins and devices, that `sponsor` has enrolled, since a peer has revoked keys among those that
+    /// this device may lack. While that `meeting` runs, it can still take this back.
+    Children { sponsor: Subtree, are_subkeys: bool, meeting: Option<u64> },
 }
 
 impl CalledRevoked {
@@ -50,16 +53,18 @@ impl CalledRevoked {
         matches!(self, Self::WhileMeeting { above, meeting } if *meeting == this && peer.holds(above))
     }
 
-    /// A peer's own key stands for all below it.
+    /// Whether this meeting can still take it back.
+    pub fn is_open_in(&self, this: u64) -> bool {
+        matches!(self, Self::Children { meeting, .. } if *meeting == Some(this))
+    }
+
+    /// The chains below `peer` on which the key that begins with `name` is still trusted.
     pub fn look_up(trust: &Trust, peer: &Subtree, name: &[u8; 8]) -> Result<Vec<Self>> {
-        if peer.last().is_some_and(|own| own.0.starts_with(name)) {
-            return Ok(vec![Self::Below(peer.clone())]);
-        }
         let grants = match trust.view().key_with_prefix(name)? {
             Some(key) if !trust.is_revoked(&key)? => trust.live_grants(&key)?,
             _ => Vec::new(),
         };
-        let is_named = |grant: &&Grant| members_below(peer, grant).last().is_some_and(|key| key == grant.key);
+        let is_named = |grant: &&Grant| keys_below(peer, grant).last().is_some_and(|key| key == grant.key);
         Ok(grants.iter().filter(is_named).map(|grant| Self::Known(grant.subtree())).collect())
     }
 
@@ -67,6 +72,7 @@ impl CalledRevoked {
     pub fn subtree(&self) -> &Subtree {
         let (Self::Known(subtree)
         | Self::Below(subtree)
+        | Self::Children { sponsor: subtree, .. }
         | Self::Unread { peer: subtree, .. }
         | Self::WhileMeeting { above: subtree, .. }) = self;
         subtree
@@ -76,15 +82,21 @@ impl CalledRevoked {
     pub fn key_on(&self, grant: &Grant) -> Option<Key> {
         match self {
             Self::Known(subtree) => subtree.last().copied().filter(|_| subtree.holds(&grant.subtree())),
-            Self::Unread { peer, name } => members_below(peer, grant).find(|key| key.0.starts_with(name)),
-            Self::Below(above) | Self::WhileMeeting { above, .. } => members_below(above, grant).next(),
+            Self::Unread { peer, name } => keys_below(peer, grant).find(|key| key.0.starts_with(name)),
+            Self::Below(above) | Self::WhileMeeting { above, .. } => keys_below(above, grant).next(),
+            Self::Children { sponsor, are_subkeys, .. } => keys_below(sponsor, grant)
+                .next()
+                .filter(|child| *are_subkeys == (*child == grant.key && grant.role == Role::Subkey)),
         }
     }
 
     /// The key, while it is still trusted there.
     pub fn live_key(&self, trust: &Trust) -> Result<Option<Key>> {
         match self {
-            Self::Known(subtree) | Self::Below(subtree) | Self::WhileMeeting { above: subtree, .. } => {
+            Self::Known(subtree)
+            | Self::Below(subtree)
+            | Self::Children { sponsor: subtree, .. }
+            | Self::WhileMeeting { above: subtree, .. } => {
                 let key = subtree.last().or(trust.view().roots().first()).copied();
                 Ok(trust.is_live(subtree)?.then_some(key).flatten())
             }
@@ -95,8 +107,8 @@ impl CalledRevoked {
     }
 }
 
-/// The admins and devices below the peer's key, down to `grant`.
-fn members_below(peer: &Subtree, grant: &Grant) -> impl Iterator<Item = Key> {
-    let members = grant.chain.iter().copied().chain((grant.role != Role::Subkey).then_some(grant.key));
-    members.skip_while(|key| peer.last().is_some_and(|own| own != key)).skip(usize::from(!peer.is_empty()))
+/// The keys below the peer's, down to `grant`.
+fn keys_below(peer: &Subtree, grant: &Grant) -> impl Iterator<Item = Key> {
+    let keys = grant.chain.iter().copied().chain([grant.key]);
+    keys.skip_while(|key| peer.last().is_some_and(|own| own != key)).skip(usize::from(!peer.is_empty()))
 }

@@ -11,6 +11,7 @@ use super::limits::{
 };
 use super::message::Message;
 use super::opening::hearsay;
+use super::transfer::called_revoked;
 use super::transfer::news::NewsMessage;
 use super::{Failure, Fault, Result};
 use crate::fact::limits::MAX_CHAIN;
@@ -27,6 +28,9 @@ pub fn check(message: &Message) -> Result<()> {
         | Message::NoRoom(subtrees) => (can_be(&subtrees.0, MAX_NAMED_SUBTREES), SUBTREES),
         Message::Lacks(rosters) => {
             (can_be(rosters.0.iter().map(|(chain, ..)| chain), MAX_NAMED_SUBTREES), SUBTREES)
+        }
+        Message::RevokedUnder(digests) => {
+            (can_be(digests.0.iter().map(|it| &it.sponsor), called_revoked::DIGESTS), SUBTREES)
         }
         Message::Hearsay(hearsay) => {
             (hearsay.keys.len() <= hearsay::MAX_KEYS, "it repeats the word of too many keys")

@@ -74,6 +74,11 @@ impl Tier {
         starting_with([&[self as u8][..], &subtree.path().0].concat())
     }
 
+    /// The items whose chain is just `chain`, without those of the keys below it.
+    pub fn own(self, chain: &Subtree) -> Span {
+        starting_with([&[self as u8][..], &chain.own_path().0].concat())
+    }
+
     /// The slots in which `sponsor` has enrolled keys in one role.
     pub fn slots(self, sponsor: &Subtree, role: Role) -> Span {
         starting_with(self.class(sponsor, role.into()))

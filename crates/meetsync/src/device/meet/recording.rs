@@ -7,8 +7,7 @@ use itertools::Itertools;
 
 use crate::device::{Device, Error};
 use crate::freshness::CalledRevoked;
-use crate::meeting::{Agreement, OwnChains};
-use crate::store::Subtree;
+use crate::meeting::{Agreement, OwnChains, Warning};
 use crate::trust::Trust;
 
 impl Device {
@@ -45,14 +44,20 @@ impl Device {
         self.store().notify();
     }
 
-    /// No agreement so far gives a yes for the admins and devices that a peer has called revoked, in a meeting that has not
+    /// No agreement so far gives a yes for the keys that a peer has called revoked, in a meeting that has not
     /// brought their revocations.
-    pub(super) fn note_called_revoked(&self, meeting: u64, peer: &Subtree, names: &[[u8; 8]], is_over: bool) {
+    pub(super) fn note_called_revoked(&self, meeting: u64, warning: &Warning, is_over: bool) {
+        let Warning { peer, names, sponsors } = warning;
         let look_up = |name: &[u8; 8]| {
             let known = self.trust().ok().and_then(|trust| CalledRevoked::look_up(&trust, peer, name).ok());
             known.unwrap_or_else(|| vec![CalledRevoked::Unread { peer: peer.clone(), name: *name }])
         };
-        let new = Vec::from_iter(names.iter().flat_map(look_up).unique());
+        let new = sponsors.iter().cloned().map(|(sponsor, are_subkeys)| CalledRevoked::Children {
+            sponsor,
+            are_subkeys,
+            meeting: (!is_over).then_some(meeting),
+        });
+        let new = Vec::from_iter(new.chain(names.iter().flat_map(look_up)).unique());
         let (mut settled, before) = (HashSet::new(), self.0.agreements.lock().called_revoked.clone());
         if before.len() + new.len() > CalledRevoked::MOST
             && let Ok(trust) = self.trust()
@@ -62,6 +67,7 @@ impl Device {
         }
         let now = self.clock().uptime();
         let mut new = Vec::from_iter(new.into_iter().map(|it| (it, now)));
+        settled.extend(before.iter().map(|(it, _)| it).filter(|it| it.is_open_in(meeting)));
         if is_over {
             settled.extend(before.iter().map(|(it, _)| it).filter(|it| it.lasts_for(peer, meeting)));
         } else {

@@ -12,8 +12,10 @@ use super::worker::Worker;
 use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
-use crate::meeting::{Brought, Fault, Host, Job, Meeting, MeetingFindings, Outcome, Report, Share, Side};
-use crate::store::{Generation, StoreError, Subtree};
+use crate::meeting::{
+    Brought, Fault, Host, Job, Meeting, MeetingFindings, Outcome, Report, Share, Side, Warning,
+};
+use crate::store::{Generation, StoreError};
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -36,8 +38,8 @@ pub struct Session {
     /// Why the last agreement could not be recorded.
     uncounted: Mutex<Option<String>>,
     was_complete: AtomicBool,
-    /// The peer, and the first bytes of the keys that it has called revoked.
-    called_revoked: Mutex<(Subtree, Vec<[u8; 8]>)>,
+    /// All that the peer has called revoked.
+    called_revoked: Mutex<Option<Warning>>,
     open: Arc<OpenMeeting>,
     brought: Arc<Brought>,
 }
@@ -224,9 +226,8 @@ impl Session {
         self.keep_last_revocations();
         let meeting = self.budgeted.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
-        let (peer, names) = std::mem::take(&mut *self.called_revoked.lock());
-        if !peer.is_empty() {
-            self.device.note_called_revoked(meeting, &peer, &names, true);
+        if let Some(warning) = self.called_revoked.lock().take() {
+            self.device.note_called_revoked(meeting, &warning, true);
         }
         let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
@@ -323,29 +324,18 @@ impl Session {
     }
 
     fn act_on(&self, meeting: &mut Meeting) {
-        let MeetingFindings {
-            full,
-            retracted,
-            agreement,
-            refused_with,
-            called_revoked,
-            has_revocations_below_peer,
-        } = meeting.take_findings();
+        let MeetingFindings { full, retracted, agreement, refused_with, called_revoked } =
+            meeting.take_findings();
         let agreements = &self.device.0.agreements;
         if meeting.pipeline().take_dropped_unread() {
             self.device.note_dropped_unread();
         }
-        if let Some((peer, names)) = called_revoked {
+        if let Some(mut warning) = called_revoked {
             // A link that goes silent ends late. They are noted again then, since not all may have had a place.
-            self.device.note_called_revoked(meeting.id, &peer, &names, false);
+            self.device.note_called_revoked(meeting.id, &warning, false);
             let all = &mut *self.called_revoked.lock();
-            all.0 = peer;
-            all.1.extend(names);
-        }
-        if has_revocations_below_peer {
-            // Its own key stood for those.
-            let (peer, names) = &mut *self.called_revoked.lock();
-            names.retain(|name| peer.last().is_none_or(|own| !own.0.starts_with(name)));
+            warning.names.splice(..0, all.take().into_iter().flat_map(|earlier| earlier.names));
+            *all = Some(warning);
         }
         full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
         retracted

@@ -29,6 +29,7 @@ use crate::meeting::limits::{
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
+use crate::meeting::transfer::called_revoked;
 use crate::meeting::transfer::news;
 use crate::meeting::{Failure, Fault, Result, Side};
 
@@ -488,6 +489,7 @@ impl Channel {
                         NO_ROOM,
                         LACKS,
                         heads::NUMBER,
+                        called_revoked::NUMBER,
                     ]
                     .contains(number)
             };

@@ -54,6 +54,8 @@ pub struct Reply {
     pub messages: Vec<Message>,
     /// Marks that the peer lacks.
     pub marks: Vec<Item>,
+    /// The peer lacks no other marks of this side's, beyond those that were announced.
+    pub has_all_lacked: bool,
     /// The crowds' latest keys, which are seldom news.
     pub last: Option<Message>,
 }
@@ -125,6 +127,7 @@ impl Replier {
                 Reply {
                     messages,
                     marks: self.unannounced(view, &openings, difference.mine)?,
+                    has_all_lacked: true,
                     ..Reply::default()
                 },
                 eager_push,
@@ -155,6 +158,7 @@ impl Replier {
                     self.held_back = std::mem::take(&mut reply.marks);
                     reply.messages.push(self.name(&[]));
                 }
+                reply.has_all_lacked = self.held_back.is_empty();
             }
             None => {
                 let recent = enrolled(view, view.recently_revoked()?)?;

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::called_revoked::CalledRevoked;
+use super::called_revoked::{Heard, Told};
 use super::naming::{Asked, NAMES_AT_ONCE, Naming, NamingContext, Page};
 use super::outbox::Named;
 use super::{Inbox, Outbox, prefix};
@@ -16,7 +16,7 @@ use crate::meeting::leftovers::probe::{self, trusted_among};
 use crate::meeting::limits::{BYTES_PER_ITEM, EAGER_BYTES_EACH};
 use crate::meeting::message::Message;
 use crate::meeting::{Failure, Host, Result};
-use crate::store::{NewsKind, Subtree, View};
+use crate::store::{NewsKind, View};
 
 pub const NUMBER: u8 = 73;
 /// A peer that takes only one page looks up so many of its keys.
@@ -30,7 +30,7 @@ pub enum NewsMessage {
     /// The short ids of rosters and enrollments.
     Names(List<ShortId>),
     Want(List<ShortId>),
-    /// The first bytes of keys below the sender's own, whose revocations are about to follow. Its own stands for too many.
+    /// The first bytes of revoked keys below the sender's own.
     /// The empty list, ahead of its first names, says that the sender takes any number of pages.
     RevokedBelow(List<ShortId>),
     /// The first bytes of revoked keys, which need not have an enrollment at the sender.
@@ -40,18 +40,20 @@ pub enum NewsMessage {
 pub struct News {
     naming: Naming,
     /// The peer has said that it takes more than one page.
-    has_pages: bool,
+    pub has_pages: bool,
     /// The names that did not fit the first page, until it has.
     held_back: Page,
     /// Either side has found a backlog.
     pub is_due: bool,
     looked_up: u64,
-    pub called_revoked: CalledRevoked,
+    /// What the peer has called revoked below it, and what this side has.
+    pub called_revoked: Heard,
+    pub told: Told,
 }
 
 impl News {
     pub fn new(view: &View) -> Self {
-        let (called_revoked, held_back) = Default::default();
+        let (called_revoked, told, held_back) = Default::default();
         Self {
             naming: Naming::new(view),
             has_pages: false,
@@ -59,6 +61,7 @@ impl News {
             is_due: false,
             looked_up: 0,
             called_revoked,
+            told,
         }
     }
 
@@ -85,14 +88,13 @@ impl News {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.naming.memory_bytes() + self.called_revoked.memory_bytes()
+        self.naming.memory_bytes() + self.called_revoked.memory_bytes() + self.told.memory_bytes()
     }
 
     /// Returns the reply.
     pub fn hear(
         &mut self,
         host: &Host,
-        peer: &Subtree,
         inbox: &mut Inbox,
         outbox: &mut Outbox,
         message: NewsMessage,
@@ -117,7 +119,7 @@ impl News {
             NewsMessage::Want(_) if !self.naming.has_begun() => return Err(Failure::OUT_OF_TURN),
             NewsMessage::Want(List(names)) => outbox.push_named(view, self.look_up(view, &names)?)?,
             NewsMessage::RevokedBelow(List(keys)) if keys.is_empty() => self.has_pages = true,
-            NewsMessage::RevokedBelow(List(keys)) => self.called_revoked.note(peer, &keys),
+            NewsMessage::RevokedBelow(List(keys)) => self.called_revoked.note_names(&keys),
         }
         inbox.expect_news(wanted.len() as u64 * bytes_each);
         Ok((!wanted.is_empty()).then_some(Message::News(NewsMessage::Want(List(wanted)))))

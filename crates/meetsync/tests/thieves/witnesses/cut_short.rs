@@ -228,7 +228,6 @@ fn assert_no_yes_below_the_carrier(net: &Network, carrier: &Member, stolen: &[Me
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7201.
 fn no_yes_follows_a_cut_meeting_with_a_tablet_that_brings_its_subkeys_revocations() {
     let net = Network::new();
     let tablet = &net.teams[0][3];
@@ -237,7 +236,6 @@ fn no_yes_follows_a_cut_meeting_with_a_tablet_that_brings_its_subkeys_revocation
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7201.
 fn no_yes_follows_a_cut_meeting_with_an_admin_whose_surplus_the_gates_own_news_hides() {
     let net = Network::new();
     let [admin, other] = [0, 4].map(|team| &net.teams[team][0]);

@@ -2,6 +2,7 @@
 
 pub mod alone;
 mod cut_short;
+mod cut_short_accounts;
 pub mod full_subtree;
 pub mod late_enrollment;
 pub mod midway;

@@ -44,6 +44,15 @@ fn so_are_the_names_of_the_latest_items() {
 }
 
 #[test]
+fn so_are_the_digests_of_a_sponsors_revoked_keys() {
+    let (sponsor, fingerprint) = ([Key([7; 32])].into_iter().collect(), *b"sixteen of bytes");
+    let digest = meetsync::meeting::wire::SponsorDigest { sponsor, are_subkeys: true, fingerprint };
+    let bytes = [&[79, 1, 1, 32][..], &[7; 32], &[1], &fingerprint].concat();
+    assert_eq!(Message::RevokedUnder(List(vec![digest])).to_bytes().unwrap(), bytes);
+    assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+}
+
+#[test]
 fn so_are_the_subtrees_without_room() {
     let bytes = [&[74, 1, 1, 32][..], &[7; 32]].concat();
     assert_eq!(Message::NoRoom(List(vec![[Key([7; 32])].into_iter().collect()])).to_bytes().unwrap(), bytes);
