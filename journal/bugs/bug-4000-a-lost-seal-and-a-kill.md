@@ -1,8 +1,8 @@
 # Bug 4000: a kill after a failed write of the seal counts as a boot
 
-Status: open (stop). On a full disk, a kill in the moment between removing a seal and writing the next counts as a boot, so the device waits for a second word. Meet a second witness, or run `declare-current`. No test shows it.
+Status: fixed
 
-**Found by** the simulator: 3300000888 with `--at-home`, and 3300000220 and 3300000739 with `--resuming`. **Partly fixed.** No answer is wrong.
+**Found by** the simulator: 3300000888 with `--at-home`, and 3300000220 and 3300000739 with `--resuming`. No answer is wrong.
 
 A seal that cannot be renewed is removed, or made hollow, so that no older backup passes for current. Maintenance writes it again within ten seconds of the disk's recovery. A start before that waits for a second word, as after a boot. If all witnesses lie in one branch, that needs an operator, which is [bug 2602](bug-2602-witnesses-of-one-branch-need-an-operator.md).
 
@@ -24,6 +24,16 @@ This needed one more step. A backup made of hard links holds the very files, and
 
 The marked test is unmarked, and `seals/hollow.rs` has a boot, a backup and one of hard links. Of the seven seeds above, two still failed before this change. 7004441 now passes, and so does 6100290 with `--at-home`, which a fresh run had found.
 
-**What is left** is seed 7003823, in which the seal is missing. A hollow seal that is renamed over the old one would close that gap. It was not built, since it reorders the steps that guard against backups, for a stop that is rare and safe.
+**What was left** was seed 7003823, in which the seal is missing. A hollow seal that is renamed over the old one would close that gap. It was not built, since it reorders the steps that guard against backups, for a stop that is rare and safe.
 
 **Cost.** No refusal, and one more empty file after a failed renewal.
+
+## The hollow seal is renamed over the old one
+
+Seed 7003823 still failed, so that was built after all. After a failed renewal, the hollow seal and its `seal-mount` are made under temporary names, and then renamed into place, the seal first. A start accepts the mount's file under either name. So a kill at any step leaves the old seal or the hollow one, and both vouch. The old seal is spoilt afterwards, as after a renewal that has worked, so the order that guards against backups is kept. The second try on a full disk now replaces the hollow seal, and spoils that too.
+
+The seal is still removed if no hollow one can be made: on a disk that takes no new name, or has no birthmarks. Nothing can vouch for the store there. Two kills in a row, the first between the two renamings and the second just before the next ones, would also count as a boot.
+
+`seals/hollow.rs` kills the device at each step, with an old seal that is whole and with one that is hollow. The seed passes too, but the new steps may have changed its story.
+
+**Cost.** A renewal that finds no room twice makes two hollow seals, and syncs the folder once more.

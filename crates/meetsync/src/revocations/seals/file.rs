@@ -156,18 +156,27 @@ impl Replacement {
         self
     }
 
-    /// Returns whether the new one is in place. If not, it removes the old one, which takes no room.
+    /// Returns whether the new one is in place. If not, a hollow one takes the place of the old, or else that is removed.
     pub fn retire_old(self) -> bool {
+        let (seal, disk) = (self.seal.clone(), self.disk.clone());
+        let frees_room = self.old.is_some() && matches!(self.failure.get(), Some(StoreError::Full));
+        self.settle() || (frees_room && Self::begin(seal, disk).in_place().settle())
+    }
+
+    fn settle(self) -> bool {
         let Self { seal, disk, old, failure, .. } = self;
-        let (failure, had_old) = (failure.into_inner(), old.is_some());
-        if let Some(error) = &failure {
+        if let Some(error) = failure.get() {
             tracing::debug!(%error, "could not renew a seal");
-            if disk
-                .remove(SEAL)
-                .and_then(|()| disk.sync_names())
-                .is_err_and(|it| it.kind() != ErrorKind::NotFound)
-            {
-                return false;
+            let vouched_in = seal.vouched_in.as_deref();
+            if leave_hollow(&*disk, vouched_in).is_err() {
+                let removed = disk.remove(SEAL).and_then(|()| disk.sync_names());
+                if removed.is_err_and(|it| it.kind() != ErrorKind::NotFound) {
+                    return false;
+                }
+                // The disk may have had no room for one more name.
+                if let Err(error) = leave_hollow(&*disk, vouched_in) {
+                    tracing::debug!(%error, "could not leave a hollow seal");
+                }
             }
         }
         // A backup that was made of hard links still holds the old file.
@@ -177,17 +186,7 @@ impl Replacement {
             // A hollow one has no block to write in. It vouches for nothing once it is blank.
             let _ = spoilt.or_else(|_| file.truncate(0));
         }
-        let vouched_in = seal.vouched_in.clone();
-        let is_renewed = match failure {
-            None => true,
-            // The old one's room is free now.
-            Some(StoreError::Full) if had_old => !Self::begin(seal, disk.clone()).in_place().has_failed(),
-            Some(_) => false,
-        };
-        if !is_renewed && let Err(error) = leave_hollow(&*disk, vouched_in) {
-            tracing::debug!(%error, "could not leave a hollow seal");
-        }
-        is_renewed
+        failure.get().is_none()
     }
 
     fn step(&self, step: impl FnOnce(&dyn File) -> std::io::Result<()>) {
@@ -200,22 +199,29 @@ impl Replacement {
 }
 
 /// A backup must hold some seal, or putting it back in place would leave a later one intact.
-fn leave_hollow(disk: &dyn Disk, vouched_in: Option<Vec<u8>>) -> std::io::Result<()> {
-    let file = disk.create(SEAL)?;
-    let Some(birthmark) = file.birthmark()? else { return disk.remove(SEAL) };
+///
+/// It is renamed over the old seal, so that a kill at any step leaves one that vouches for the store.
+fn leave_hollow(disk: &dyn Disk, vouched_in: Option<&[u8]>) -> std::io::Result<()> {
+    let [new_seal, new_mount] = [SEAL, HOLLOW_MOUNT].map(files::temporary_name);
+    let file = disk.create(&new_seal)?;
+    let birthmark = file.birthmark()?.ok_or(ErrorKind::Unsupported)?;
     file.truncate(hollow_size(&birthmark))?;
-    match vouched_in {
-        Some(mount) => disk.create(HOLLOW_MOUNT)?.truncate(hollow_size(&[birthmark, mount].concat())),
-        // Where files have no time of birth, an earlier one could fit this seal.
-        None if disk.open(HOLLOW_MOUNT).is_ok() => disk.remove(HOLLOW_MOUNT),
-        None => Ok(()),
-    }
+    // Where files have no time of birth, an earlier one could fit this seal. So a blank one replaces it.
+    let size = vouched_in.map_or(0, |mount| hollow_size(&[&birthmark, mount].concat()));
+    disk.create(&new_mount)?.truncate(size)?;
+    disk.rename(&new_seal, SEAL)?;
+    disk.rename(&new_mount, HOLLOW_MOUNT)?;
+    disk.sync_names()
 }
 
 /// The present mount, if the hollow seal with that `birthmark` was left in it by a store that was vouched for.
 fn hollow_mount(disk: &dyn Disk, birthmark: &[u8]) -> Option<Vec<u8>> {
-    let size = disk.open(HOLLOW_MOUNT).and_then(|file| file.size()).ok()?;
-    disk.mount().filter(|mount| hollow_size(&[birthmark, mount].concat()) == size)
+    // A kill may have come between the two renamings.
+    let names = [files::temporary_name(HOLLOW_MOUNT), HOLLOW_MOUNT.into()];
+    let size = |name: &String| disk.open(name).and_then(|file| file.size()).ok();
+    disk.mount().filter(|mount| {
+        names.iter().any(|name| size(name) == Some(hollow_size(&[birthmark, mount].concat())))
+    })
 }
 
 fn hollow_size(birthmark: &[u8]) -> u64 {

@@ -68,3 +68,23 @@ fn so_is_one_that_has_the_very_files_by_hard_links() {
     fs::rename(home.path("backup"), home.path("home")).unwrap();
     assert!(!takes_a_peers_word_about_itself(&net, &home));
 }
+
+/// Bug 4000. The old seal is whole in one case and hollow in the other.
+#[test]
+fn a_kill_at_any_step_of_a_renewal_that_finds_no_room_counts_as_no_boot() {
+    let net = Network::new();
+    for (is_hollow, changes) in itertools::iproduct!([false, true], 0..60) {
+        let home = Home::of(&net, &net.teams[0][4]);
+        let device = home.first_start();
+        home.faults.lock().no_room_for = Some("seal");
+        if is_hollow {
+            give(&device, &[net.depose(3)]);
+        }
+        home.faults.lock().killed_after = Some(changes);
+        _ = device.add_facts(&[net.depose(4)]);
+        drop(device);
+        let left = home.faults.lock().killed_after.take();
+        assert!(changes < 59 || left > Some(0), "the last kill must come after the renewal");
+        assert!(takes_a_peers_word_about_itself(&net, &home), "{is_hollow}, after {changes} changes");
+    }
+}
