@@ -19,3 +19,17 @@ Two things are still a little wider than the promise. `maybe_awaited_whole` also
 ## One more, found on the way
 
 Commit 381878e9 also replaced `reconcile` with a plain `meet` in `a_stolen_coordinator_fills_only_half_of_her_regions_room`, a test that was nine minutes old. So it no longer demands that those meetings leave nothing unsettled. Its exact counts of 512 and 10 are unchanged, and they are what its name claims.
+
+## Why `no_room` refusals doubled with the gap
+
+[The gap's first set](../decisions/the-gap.md#what-it-costs) was run again at 200166c0, one seed at a time. It has 4,614 such refusals, where release 0.2.0 had 2,388. Three seeds hold 3,127 of them. For those, the state of the refusing device's disk was printed at each refusal.
+
+| seed | refusals | the disk at the time |
+| --- | --- | --- |
+| 44 | 1,349 | One device's disk had 3 bytes free. All fell within 3 simulated seconds, and ended when it was freed |
+| 50 | 1,355 | 222 on a full disk. The other 1,133 came with room, on disks that had failed. 1,125 are one device's |
+| 118 | 423 | All on two full disks |
+
+The rule that refuses is unchanged since 0.2.0 (`with_room` in `freshness/gaps.rs`): the disk is low, or it has declined facts since the agreement that an answer would rest on. It does not read the gap. The simulator asks after every call, so one long meeting beside one such disk adds over a thousand refusals, and two such stories are more than the whole rise. So the sum is a poor measure, and a count of seeds or of seconds would be better.
+
+**What is not shown** is why those stories differ from the ones of 0.2.0, whose simulator was not built for this. The likely reason is that a fault is armed for the nth write, and the gap's writes move it.
