@@ -10,7 +10,7 @@ A whole device took no notice of `NoRoom`, since it measured each subtree for it
 
 **Fix.** Every device now keeps the witness's word, and does not count that witness for the teams of a full subtree. The test for a whole device that has caught up is gone, both where the agreement is made and where it is used. The word is dropped only if a whole store has agreed on all of that subtree in that meeting, and so can measure it.
 
-A whole device gives `not_agreed` as its reason, since agreement on that subtree is what it lacks. The first version said `no_room`, and the design judge failed seeds 24 and 39 for it: that device's own store had room. The judge is unchanged.
+A whole device gives `not_agreed` as its reason, since agreement on that subtree is what it lacks. The first version said `no_room`, and the design judge failed seeds 24 and 39 for it: that device's own store had room in the subtree that it named. The judge is unchanged.
 
 **Options.**
 
@@ -21,3 +21,5 @@ A whole device gives `not_agreed` as its reason, since agreement on that subtree
 **Second opinion.** It asked that a whole device still answer for all other teams, which the test checks.
 
 **Left.** A witness names at most 64 full subtrees, and its word counts for the others.
+
+**Refusals, before and after** this fix and that of [bug 7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) together. In 260 ordinary seeds of the simulator, 60 of `--behind` and 60 of `--partial`, no answer became a refusal. In the first two, 40 refusals changed their reason from `no_room` to `not_agreed`, on devices that already refused. The simulator thus hardly reaches either case, and only the tests show the new refusals.
