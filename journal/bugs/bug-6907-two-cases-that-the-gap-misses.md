@@ -1,6 +1,6 @@
 # Bug 6907: two cases that the gap misses
 
-Status: open (wrong yes). A device's disk is full while a removal is on its way. The peer that held the removal back is restored from a backup before the two meet again. Once the device has room, it can allow the removed member. After a full disk, let the device meet a well-informed one.
+Status: fixed
 
 **Found by** reading, while [the gap](../decisions/the-gap.md) was built and [checked](../checks/full-and-restored-disks.md). No fix bred it.
 
@@ -15,6 +15,10 @@ A real daemon whose writes failed was given two files, of which the second had a
 
 **Cost.** The teams whose rosters the input had are refused until it is added again, or for one period.
 
-## The restored carrier
+## The restored carrier: fixed
 
-A carrier that was restored, or wiped and has caught up again, closes the gap by a complete meeting although it has lost the removal. Where it cannot notice its loss, that is limit C. Where it does notice, it is a form of [bug 6903](bug-6903-a-restored-store-forgets-removals.md).
+A carrier that was restored, or wiped and has caught up again, closed the gap by a complete meeting although it had lost the removal. Where it cannot notice its loss, that is limit C. Where it does notice, it was a form of [bug 6903](bug-6903-a-restored-store-forgets-removals.md).
+
+It now awaits the removal by [its name](../decisions/roster-names.md), and says so in the meeting, which leaves the gap open.
+
+**Test.** `a_restored_carrier_does_not_close_the_gap_for_what_it_has_forgotten` in `roster_names.rs`.

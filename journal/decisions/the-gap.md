@@ -70,7 +70,7 @@ Both of the simulator's judges demand the refusal, and an answer once the carrie
 - **A disk that takes not even a rename, and a kill before it works again.** Its bytes are then those of a device that has met nobody, which is limit A. A disk that only makes no new file [is covered](../bugs/bug-6904-no-file-for-the-gap.md).
 - **What an app never hands in.** [`add`](../bugs/bug-6907-two-cases-that-the-gap-misses.md) and [`import`](../bugs/bug-6900-a-failed-import-passes-over-removals.md) read on after a disk's error. An app that divides its input itself must do the same, since the device is given nothing that shows whether more was to come.
 - **After one period** the device answers as its witnesses do, which is limit A.
-- **A wipe opens no gap,** although it loses more than any damage. It is limit C, and a day without answers after every wipe was judged too dear. An independent check did not uphold limit C while the second folder shows the loss: see [bug 6903](../bugs/bug-6903-a-restored-store-forgets-removals.md).
+- **A wipe opens no gap,** although it loses more than any damage. It is limit C, and a day without answers after every wipe was judged too dear. An independent check did not uphold limit C while the second folder shows the loss: see [bug 6903](../bugs/bug-6903-a-restored-store-forgets-removals.md), which [the names of rosters](roster-names.md) have since fixed.
 
 ## Wrong guesses
 

@@ -178,6 +178,9 @@ pub struct Caps {
     pub awaited_facts: usize,
     /// How many rosters that the disk has lost or declined are awaited. Beyond that, the gap opens.
     pub unstored_rosters: usize,
+    /// How many signers' highest rosters the second folder names, and how many lower ones. The busiest subtree loses names,
+    /// and a loss of facts then opens the gap.
+    pub named_rosters: usize,
 
     // Orphans. One that has no room stays behind, which is limit D of the promises.
     /// The room for those of one signer. On a partial store, a root or a coordinator has half of her subtree's.
@@ -281,7 +284,8 @@ impl Default for Caps {
             named_keys: 256,
             sampled_admins: 256,
             awaited_facts: 64,
-            unstored_rosters: 4096,
+            unstored_rosters: 8192,
+            named_rosters: 32_768,
             orphans_per_signer: 256,
             orphans_in_network: 32_768,
             orphans_of_strangers: 1024,

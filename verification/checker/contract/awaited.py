@@ -3,7 +3,7 @@ from typing import Any
 
 from ..judge.gap import time_between_meetings
 from ..judge.history import TIGHT_DISK_BYTES, Call, History, Run
-from ..judge.lost_rosters import lacks_roster
+from ..judge.lost_rosters import lacks_roster, may_have_lost
 from ..judge.rules import Trust
 
 
@@ -16,7 +16,7 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
                 if may_await(history, call, held, timeline[:next(backups, 0)], waited):
                     return True
         elif item.start <= call.start:
-            if item.on_damage and lacks_roster(history, call, held):
+            if may_have_lost(item) and lacks_roster(history, call, held):
                 return True
             tight = [each.end for each in item.all_calls if each.free < TIGHT_DISK_BYTES and each.start <= call.end]
             waited += time_between_meetings(item, max(tight, default=0), call.start)

@@ -5,7 +5,7 @@ from typing import Any
 
 from .findings import Findings
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Call, History, Run
-from .lost_rosters import surely_in_force
+from .lost_rosters import may_have_lost, surely_in_force
 
 HELD_BACK = "no roster that was held back from a full disk is passed over"
 
@@ -62,7 +62,7 @@ def has_come_back(history: History, call: Call, peer: str) -> bool:
     for meeting in call.run.answers("meetings"):
         far = history.far_ends(meeting)
         if meeting.body["outcome"] == "complete" and meeting.body.get("witnessed") and since < meeting.start and meeting.end < call.start and len(far) == 1:
-            is_sound = all(each.tight_since == math.inf and not each.on_damage for each in history.runs_of[far[0].device])
+            is_sound = all(each.tight_since == math.inf and not may_have_lost(each) for each in history.runs_of[far[0].device])
             if history.keys[far[0].device] == peer and is_sound and not call.run.on_damage:
                 return True
     return False
@@ -87,7 +87,7 @@ def may_be_open(history: History, timeline: list[Any], start: float, end: float,
                 if may_be_open(history, timeline[:next(backups, 0)], start, end, passes_on, waited):
                     return True
         elif item.start <= end:
-            if item.on_damage:
+            if item.on_damage or item.follows_loss and may_lack_names(timeline[:place]):
                 return True
             since = max(last_without_room(item, end), last_warned(history, item, start) if passes_on else 0)
             waited += time_between_meetings(item, since, start)
@@ -96,6 +96,11 @@ def may_be_open(history: History, timeline: list[Any], start: float, end: float,
             if since:
                 return True
     return False
+
+
+def may_lack_names(timeline: list[Any]) -> bool:
+    """Whether the second folder may have failed to name a roster by the end of `timeline`. An earlier release names none."""
+    return any(item.is_old or item.tight_since < math.inf if isinstance(item, Run) else item.get("kind") == "second copy" for item in timeline)
 
 
 def last_without_room(run: Run, until: float) -> float:

@@ -1,4 +1,4 @@
-"""Which rosters damage can have taken from a device, so that it may await them."""
+"""Which rosters damage, a wipe or a restore can have taken from a device, so that it may await them."""
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache
@@ -10,10 +10,14 @@ from .rules import Trust
 MAX_SKIPPED = 256
 
 
+def may_have_lost(run: Run) -> bool:
+    return run.on_damage or run.follows_loss
+
+
 def lacks_roster(history: History, call: Call, held: Trust) -> bool:
     """Whether the device had a roster of the awaited signer for the team of `call`, which is neither `held` nor outdated."""
     signer, team = call.staleness["signer"], call.args.get("team")
-    runs = runs_up_to_last(history, call, lambda run: run.on_damage)
+    runs = runs_up_to_last(history, call, may_have_lost)
     if not runs or held.finished(signer):
         return False
     rosters = history.catalog.rosters.get(team, [])
@@ -32,7 +36,7 @@ def witness_lacks_roster(history: History, call: Call, meeting: Call, witness: R
     lowest = surely_in_force(rosters, held, call.run.most_trust(call.end))
     signers = {history.views[id]["author"] for id in rosters if not held.holds(id) and history.catalog.body(id)["version"] >= lowest}
     asked = Call(witness, call.op, call.args, start, meeting.end + history.skew)
-    if may_have_signed_unseen(history, asked, runs_up_to_last(history, asked, lambda run: run.on_damage)):
+    if may_have_signed_unseen(history, asked, runs_up_to_last(history, asked, may_have_lost)):
         signers.add(history.keys[witness.device])
     refusals = (replace(asked, staleness={"signer": signer}) for signer in signers if not held.finished(signer))
     return any(lacks_roster(history, refusal, witness.least_trust(start)) for refusal in refusals)
@@ -43,7 +47,7 @@ def may_follow_lost_roster(history: History, call: Call, held: Trust) -> bool:
     team, previous = call.args["team"], call.body["body"]["version"] - 1
     if not 0 <= previous - held.next_version(team) < MAX_SKIPPED:
         return False
-    runs = runs_up_to_last(history, call, lambda run: run.on_damage or run.tight_since <= call.end)
+    runs = runs_up_to_last(history, call, lambda run: may_have_lost(run) or run.tight_since <= call.end)
     lacked = (id for id in history.catalog.rosters.get(team, ()) if history.catalog.body(id)["version"] == previous and not held.holds(id))
     return any(may_have_had(history, run, id) for id in lacked for run in runs) or may_have_signed_unseen(history, call, runs)
 
@@ -61,7 +65,7 @@ def may_have_signed_unseen(history: History, call: Call, runs: list[Run]) -> boo
     seen = [each for id in history.catalog.rosters.get(team, ()) for each in history.lost_requests_for(history.views[id])]
     lost = history.lost_requests.get(history.keys[call.run.device], ())
     unseen = (each for each in lost if each.op == "rosters" and each.args["team"] == team and each not in seen)
-    return any(run.on_damage and each.start < run.start for each in unseen for run in runs)
+    return any(may_have_lost(run) and each.start < run.start for each in unseen for run in runs)
 
 
 def surely_in_force(rosters: list[str], before: Trust, after: Trust) -> int:

@@ -39,6 +39,16 @@ impl GapWatch {
 }
 
 impl Observer {
+    /// Its store is about to be wiped, and its second folder names the rosters. If that may lack some, a gap may open.
+    pub fn may_await_forgotten(&mut self, may_lack_names: bool) {
+        let rosters =
+            self.model.valid.values().chain(self.owed.values()).filter(|it| it.as_roster().is_some());
+        self.maybe_awaited.extend(rosters.map(|fact| (fact.id(), fact.clone())));
+        if may_lack_names {
+            self.gap.trouble_at = Some(self.time.now());
+        }
+    }
+
     /// It has said that its disk is full, in a meeting that `began` then.
     pub fn told_of_full_disk(&mut self, peer: Key, began: Duration) {
         if self.contacts.iter().filter(|it| it.peer == peer && it.began >= began).count() == 1 {

@@ -110,6 +110,7 @@ impl Record {
     /// No roster that could be in force is missing here and was held by all its witnesses.
     fn check_team(&self, team: &Scope, witnesses: &[&Met]) -> Kept {
         self.check_nothing_held_back(team)?;
+        self.check_nothing_forgotten(team)?;
         let lowest = self.held.roster(team).map_or(0, |(version, _)| version);
         let Some(first) = witnesses.first() else { return Ok(()) };
         self.check_signers(team, witnesses)?;

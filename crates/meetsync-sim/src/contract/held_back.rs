@@ -19,6 +19,7 @@ impl Record {
     /// Its operator has declared that it lacks nothing.
     pub fn declared_handed_in(&mut self) {
         self.held_back_in.clear();
+        self.forgotten.clear();
     }
 
     /// It has answered about `team`. For one period it must lack no deciding roster that such a peer held.

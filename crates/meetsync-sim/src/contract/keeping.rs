@@ -70,6 +70,7 @@ impl Record {
         let mut lost = before.valid.values().filter(|fact| !held.holds(fact));
         self.lost_rosters
             .extend(lost.clone().filter(|fact| is_damaged && fact.as_roster().is_some()).cloned());
+        self.note_forgotten(&before, |fact| !held.holds(fact));
         self.rewrites += u64::from(lost.clone().next().is_some());
         let first =
             lost.clone().find(|fact| (!may_be_compacted || is_accepted(fact)) && !self.may_be_unlisted(fact));

@@ -5,6 +5,7 @@
 //! A breach ends the run, unless a [limit](Limit) or an [open bug](OpenBug) explains it. Those are counted, and so are refusals.
 
 mod answers;
+mod forgotten;
 mod fullness;
 mod held_back;
 mod keeping;

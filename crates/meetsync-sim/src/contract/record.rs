@@ -124,6 +124,9 @@ pub struct Record {
     pub(super) has_been_cramped: bool,
     /// Those that it has listed, and then no longer.
     pub(super) lost_rosters: Vec<Fact>,
+    /// Those that its second folder should name, each with when it was lost, and its chain.
+    pub(super) forgotten: Vec<(Duration, Vec<Key>, Fact)>,
+    pub(super) has_had_second_disk_harmed: bool,
     /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
     pub(super) upsets: u64,
     /// How often it has lost facts.
@@ -181,6 +184,8 @@ impl Record {
             has_dropped_names: false,
             has_been_cramped: false,
             lost_rosters: Vec::new(),
+            forgotten: Vec::new(),
+            has_had_second_disk_harmed: false,
             upsets: 0,
             losses: 0,
             rewrites: 0,
@@ -273,6 +278,7 @@ impl Record {
     }
 
     pub fn second_disk_harmed(&mut self, harm: Harm) {
+        self.has_had_second_disk_harmed = true;
         self.note_harm(1, harm);
     }
 
@@ -285,6 +291,7 @@ impl Record {
     pub fn wiped(&mut self) {
         self.harmed(Harm::Damage);
         self.lose_past();
+        self.note_forgotten(&self.held.clone(), |_| true);
         // Nothing is left of earlier harm, and no fact is owed any more.
         (self.harms, self.unfound_harms, self.unlisted_harm, self.owed) = Default::default();
         self.held = Rc::new(Model::of(&self.held.charter, []));

@@ -114,6 +114,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             unlisted_subtrees in 1..=4,
             heads_per_page in 1..=4,
             lacking_heads in 1..=4,
+            named_rosters in 1..=16,
         }
     }
 }

@@ -137,6 +137,10 @@ impl Node {
         self.stop(DiskFault::Kill);
         self.event("wipe", "");
         self.disk.restore(Image::new());
+        if self.second_disk.is_some() {
+            let may_lack_names = self.has_damaged_copy || self.settings.caps != meetsync::Caps::default();
+            self.observer.may_await_forgotten(may_lack_names);
+        }
         self.observer.replace_store(None);
         self.record.wiped();
         self.is_corrupted = false;

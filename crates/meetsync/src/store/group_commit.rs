@@ -263,8 +263,11 @@ impl Commit<'_> {
 impl Appended<'_> {
     /// The second sync, that of the head.
     pub fn confirm(mut self) -> Result<()> {
-        self.commit.with_reserve(|| self.appender.confirm(&self.commit.view.log, self.written))?;
-        _ = self.commit.unsynced.set(self.appender.second_acknowledgement());
+        let (commit, view) = (self.commit, &self.commit.view);
+        let names = || view.names_of(commit.records()).ok();
+        _ = commit
+            .unsynced
+            .set(commit.with_reserve(|| self.appender.confirm(&view.log, self.written, names()))?);
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use super::appender::Appender;
 use super::error::{Result, damaged};
 use super::head::Head;
 use super::manifest::Manifest;
-use super::{ManifestCache, Store, View, files};
+use super::{ManifestCache, Store, View, files, roster_names};
 use crate::platform::Disk;
 
 const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had acknowledged";
@@ -75,6 +75,6 @@ pub fn carry_over_acknowledgement(disk: &dyn Disk, from: &dyn Disk, to: &dyn Dis
     let weight = |it: Head| (it.store == own.store && it.end > own.end, it.store != own.store, it.end);
     match Head::known_to(Some(to)) {
         Some(present) if weight(present) >= weight(former) => Ok(()),
-        _ => former.replace_acknowledgement(to),
+        _ => roster_names::copy(from, to),
     }
 }

@@ -16,7 +16,7 @@ use super::recovery::bad_sectors::BadSectors;
 use super::recovery::damage_note;
 use super::recovery::progress::{Progress, Stage};
 use super::view::View;
-use super::{ManifestCache, STORE_FORMAT, Store, StoreOptions, files};
+use super::{ManifestCache, STORE_FORMAT, SecondHead, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
@@ -38,6 +38,7 @@ impl Store {
     ) -> Result<Self> {
         let bad_sectors = BadSectors::on(disk)?;
         let disk: Arc<dyn Disk> = Arc::new(bad_sectors.clone());
+        options.second_head = options.second_disk.clone().map(|disk| Arc::new(SecondHead::on(disk, network)));
         let health = Arc::<Health>::default();
         let mut empty = Manifest::empty(network, options.new_id);
         empty.coverage.keep = options.keep.clone();
@@ -156,6 +157,7 @@ impl Store {
         packing: Option<&Progress>,
     ) -> Result<(View, Appender)> {
         let mut loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
+        self.name_loaded_rosters(&loaded.0, manifest.id);
         self.notice_old_log(manifest, &mut loaded.1)?;
         if packing.is_none()
             && let Err(error) =
@@ -211,7 +213,7 @@ pub(super) fn load(
     let (head, is_sure) = Head::read(disk)?;
     let second_disk = options.second_disk.as_deref();
     let mut appender =
-        Appender::open(disk, second_disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
+        Appender::open(disk, options, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {
         return Err(damaged("the log is not the one that was acknowledged"));
     }

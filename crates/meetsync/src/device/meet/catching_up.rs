@@ -34,7 +34,7 @@ impl Device {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
-        self.0.ledger.seals().mark_caught_up(self.store(), trust.view(), None)?;
+        self.0.ledger.mark_caught_up(&trust, None)?;
         self.0.ledger.seals().set_repeats(self.store(), Subtree::default())?;
         self.0.ledger.seals().set_provided_by(self.store(), Subtree::default())?;
         self.0.ledger.seals().mark_vouched_for(self.store());
@@ -100,11 +100,7 @@ impl Device {
         }
         // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self.0.ledger.seals().mark_caught_up(
-            self.store(),
-            trust.view(),
-            Some(doubted).filter(|keys| !keys.is_empty()),
-        )?)
+        Ok(self.0.ledger.mark_caught_up(trust, Some(doubted).filter(|keys| !keys.is_empty()))?)
     }
 
     /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses

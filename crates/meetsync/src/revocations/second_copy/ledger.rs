@@ -13,7 +13,8 @@ use crate::store::{Record, Result, StoreError, View};
 impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
         let has_home = self.home.was_in_second_folder();
-        self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))
+        self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))?;
+        self.check_replacing_store(view)
     }
 
     fn restore(

@@ -188,13 +188,8 @@ impl Store {
         compacted.close_log(disk)?;
         Appender::create_segment(disk, compacted.segment)?;
         // The old head is valid for the new manifest too, since it ends before the new segment.
-        let mut reopened = Appender::open(
-            disk,
-            self.options.second_disk.as_deref(),
-            compacted.id,
-            compacted.segment,
-            compacted.segment,
-        )?;
+        let mut reopened =
+            Appender::open(disk, &self.options, compacted.id, compacted.segment, compacted.segment)?;
         let old_health = self.health();
         let view = View::open(disk, &compacted, &self.options, Arc::new(old_health.after_compaction()))?;
         if let Err(error) = compacted.write(disk) {

@@ -10,6 +10,7 @@ use crate::store::error::{Result, damaged};
 use crate::store::index::{Index, schema};
 use crate::store::log::Position;
 use crate::store::lookups::by_team::team_at;
+use crate::store::roster_names::NAMES_PER_TEAM;
 use crate::store::subtree::own_chain;
 use crate::store::{Listing, Store, Subtree, View};
 
@@ -32,6 +33,11 @@ impl RosterName {
     pub fn of(fact: &Fact, chain: &Subtree) -> Option<Self> {
         let (roster, members) = (fact.as_roster()?, fact.members_hash()?.first_chunk().copied());
         Some(Self { chain: chain.clone(), team: roster.team.clone(), version: roster.version, members })
+    }
+
+    /// Whether both have the same signer and team.
+    pub fn is_beside(&self, other: &Self) -> bool {
+        self.chain == other.chain && self.team == other.team
     }
 
     fn of_entry(fields: &[u8]) -> Option<Self> {
@@ -101,6 +107,23 @@ pub(super) fn visit(
             }
         }
         scan.advance()?;
+    }
+    Ok(())
+}
+
+/// Visits each signer's highest few rosters for each team.
+pub(in crate::store) fn visit_highest(
+    index: &Index,
+    mut visit: impl FnMut(RosterName) -> Result<()>,
+) -> Result<()> {
+    let (mut scan, mut last, mut count) = (index.scan(&schema::rosters())?, None::<RosterName>, 0);
+    while let Some((fields, _)) = scan.rest() {
+        let (roster, (.., rest)) = RosterName::of_entry(fields)
+            .zip(split(fields))
+            .ok_or_else(|| damaged("an index entry is malformed"))?;
+        count = if last.as_ref().is_some_and(|last| last.is_beside(&roster)) { count + 1 } else { 1 };
+        scan.skip_group(fields.len() - if count < NAMES_PER_TEAM { 0 } else { rest.len() })?;
+        visit(last.insert(roster).clone())?;
     }
     Ok(())
 }

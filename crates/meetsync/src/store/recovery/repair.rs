@@ -170,6 +170,7 @@ impl Store {
         let (view, reopened) =
             opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()), None)?;
         damage_note::keep(&self.disk, &manifest, &view.context.health);
+        self.name_loaded_rosters(&view, manifest.id);
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is repaired");
         *self.manifest_cache.write() = ManifestCache::of(&manifest);
         self.jobs.lock().repaired = Some(what);

@@ -426,7 +426,6 @@ fn a_readable_copy_of_the_gap_does_not_hide_a_carrier_that_neither_disk_could_no
 
 /// The second folder shows that the store is an old copy.
 #[test]
-#[should_panic(expected = "an older roster answers")] // Known issue: bug 6903.
 fn nor_does_a_restored_store_answer_from_an_older_roster() {
     let net = Network::new();
     let [first, removal] = versions(&net);

@@ -1,0 +1,66 @@
+//! A store that has lost facts awaits the rosters that the second folder names, and that catching up has not brought back.
+//!
+//! Until it has caught up it answers nothing, and is no witness. So it is enough to look just before that, when little is
+//! still missing.
+
+use super::Ledger;
+use super::gap::Cause;
+use crate::store::{Result, RosterName, Subtree, View};
+use crate::trust::Trust;
+
+impl Ledger {
+    /// Records that the store has caught up, but for the `doubted` keys.
+    pub fn mark_caught_up(&self, trust: &Trust, doubted: Option<Subtree>) -> Result<()> {
+        if !self.await_forgotten_rosters(trust)? {
+            return Err(std::io::Error::other("could not save which rosters it has lost").into());
+        }
+        self.seals().mark_caught_up(self.store(), trust.view(), doubted)?;
+        self.store().note_rosters_checked();
+        Ok(())
+    }
+
+    /// For a start. A store may have caught up elsewhere, and then have taken the place of this device's.
+    pub(crate) fn check_replacing_store(&self, view: &View) -> Result<()> {
+        if self.store().is_caught_up() && self.await_forgotten_rosters(&self.trust_at(view.clone()))? {
+            self.store().note_rosters_checked();
+        }
+        Ok(())
+    }
+
+    /// Returns whether a disk has taken the list, if it had to.
+    fn await_forgotten_rosters(&self, trust: &Trust) -> Result<bool> {
+        let view = trust.view();
+        let Some(held) = self.store().rosters_to_check(view)? else { return Ok(true) };
+        // Each signer's highest that would decide now, and those that would if a higher one fell.
+        let (mut deciding, mut spare) = (Vec::new(), Vec::new());
+        let is_held =
+            |name: &RosterName| view.has_roster(&name.chain, &name.team, name.version, name.members);
+        for names in held.names.chunk_by(RosterName::is_beside) {
+            let team = &names[0].team;
+            if view.keep().is_some_and(|keep| !keep.holds(team))
+                || (is_held(&names[0])?
+                    && view.contested_rosters(team)?.next_chain()?.is_none()
+                    && !has_rival(names))
+            {
+                continue;
+            }
+            let in_force = trust.apparent_roster(team)?.map(|roster| roster.version);
+            let mut is_highest = true;
+            for name in names {
+                if !is_held(name)? {
+                    let decides = std::mem::take(&mut is_highest) && Some(name.version) >= in_force;
+                    if decides { &mut deciding } else { &mut spare }.push(name.clone());
+                }
+            }
+        }
+        if held.may_have_lost_unnamed {
+            self.gap.open(Cause::Unnamed);
+        }
+        Ok(self.awaited.add_forgotten(deciding, spare))
+    }
+}
+
+/// Whether the signer has put two lists under its highest version.
+fn has_rival(names: &[RosterName]) -> bool {
+    matches!(names, [highest, next, ..] if next.version == highest.version)
+}

@@ -1,0 +1,275 @@
+//! The second folder's [acknowledgement](crate::store::head), with the names of rosters behind it.
+//!
+//! The file has the head, a [`Summary`] under a checksum that covers that head too, and then [frames](Frame). A commit
+//! appends a frame if it has rosters, and writes the head and the summary in place. That needs no room, so a full disk
+//! can still say that a name is missing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::names::{Frame, Names};
+use crate::fact::NetworkId;
+use crate::platform::{Disk, File};
+use crate::store::error::{Result, StoreError};
+use crate::store::files::{self, CHECKSUM_BYTES};
+use crate::store::head::{ACKNOWLEDGEMENT, Head};
+use crate::store::{Position, RosterName, StoreId};
+
+const FRAMES_AT: u64 = 128;
+/// A fold is due when the file has doubled, and has grown by this much besides.
+const SLACK_BYTES: u64 = 256 << 10;
+/// Only a file that cannot be folded grows so far.
+const MAX_BYTES: u64 = 64 << 20;
+
+pub struct SecondHead {
+    disk: Arc<dyn Disk>,
+    network: NetworkId,
+    /// `None` until it has been opened.
+    state: Mutex<Option<State>>,
+    is_fold_due: AtomicBool,
+}
+
+struct State {
+    file: Arc<dyn File>,
+    head: Option<Head>,
+    summary: Summary,
+    /// Where the last commit ends whose names could not be written.
+    unnamed_until: Position,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Summary {
+    network: NetworkId,
+    /// The store that was last checked against the names. Any other has taken its place, and may lack what it held.
+    pub checked_store: StoreId,
+    /// Some roster has been held that no frame names.
+    pub has_hole: bool,
+    /// Where the frames end, and where they ended after the last fold.
+    end: u64,
+    folded_end: u64,
+}
+
+impl SecondHead {
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
+        Self { disk, network, state: None.into(), is_fold_due: false.into() }
+    }
+
+    /// Opens the file, unless it is open and in its place. The store works without it.
+    pub fn open(&self, store: StoreId) {
+        let mut state = self.state.lock();
+        if !state.as_ref().is_some_and(|state| state.file.is_in_place().unwrap_or(true)) {
+            *state = Head::open_acknowledgement(&*self.disk).map(|file| self.read_state(file, store));
+        }
+        self.is_fold_due.store(state.as_ref().is_some_and(State::needs_fold), Ordering::Relaxed);
+    }
+
+    fn read_state(&self, file: Arc<dyn File>, store: StoreId) -> State {
+        let (network, read) = (self.network, self.read_file());
+        let bytes = read.as_deref().unwrap_or_default();
+        let head = Head::of_acknowledgement(bytes);
+        let blank =
+            Summary { network, checked_store: store, has_hole: false, end: FRAMES_AT, folded_end: FRAMES_AT };
+        let summary = match Summary::read(bytes) {
+            Some(summary) if summary.network == network => {
+                let end = intact_end(bytes, summary.end);
+                Summary { has_hole: summary.has_hole || end < summary.end, end, ..summary }
+            }
+            Some(_) => blank,
+            None if read.as_ref().is_ok_and(Vec::is_empty) => blank,
+            // It is damaged, or an earlier release has written it.
+            None => Summary {
+                checked_store: head.map_or(store, |head| head.store),
+                has_hole: true,
+                end: intact_end(bytes, MAX_BYTES),
+                ..blank
+            },
+        };
+        State { file, head, summary, unnamed_until: 0 }
+    }
+
+    fn read_file(&self) -> Result<Vec<u8>> {
+        read_all(&*self.disk)
+    }
+
+    /// The head that the names go up to, and what is known of them.
+    pub(super) fn summary(&self) -> Option<(Option<Head>, Summary)> {
+        self.state.lock().as_ref().map(|state| (state.head, state.summary))
+    }
+
+    pub(in crate::store) fn is_fold_due(&self) -> bool {
+        self.is_fold_due.load(Ordering::Relaxed)
+    }
+
+    /// For a commit that is durable already, so a failure must not undo it. `names` are those of its rosters, or `None` if
+    /// they could not be looked up. Returns the file to sync.
+    pub(in crate::store) fn acknowledge(
+        &self,
+        head: Head,
+        names: Option<Vec<RosterName>>,
+    ) -> Option<Arc<dyn File>> {
+        let mut state = self.state.lock();
+        let state = state.as_mut()?;
+        if names.as_ref().is_none_or(|names| !names.is_empty()) {
+            if names.is_some_and(|names| state.append(Frame::of(names)).is_ok()) {
+                self.is_fold_due.fetch_or(state.needs_fold(), Ordering::Relaxed);
+            } else {
+                (state.summary.has_hole, state.unnamed_until) = (true, head.end);
+            }
+        }
+        state.head = Some(head);
+        drop(state.write_start());
+        Some(state.file.clone())
+    }
+
+    /// Returns whether that is durable.
+    pub(in crate::store) fn acknowledge_durably(&self, head: Head) -> bool {
+        self.change(|state| state.head = Some(head))
+    }
+
+    pub(super) fn note_hole(&self) {
+        self.change(|state| state.summary.has_hole = true);
+    }
+
+    pub(super) fn note_checked(&self, store: StoreId) {
+        self.change(|state| state.summary.checked_store = store);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) -> bool {
+        self.state.lock().as_mut().is_some_and(|state| {
+            change(state);
+            state.write_start().is_ok() && state.file.sync().is_ok()
+        })
+    }
+
+    /// Adds what the file has to `names`, and returns whether it has no hole.
+    pub(super) fn read_into(&self, names: &mut Names) -> Result<bool> {
+        self.state.lock().as_mut().map_or(Ok(true), |state| self.read_frames(state, names))
+    }
+
+    fn read_frames(&self, state: &mut State, names: &mut Names) -> Result<bool> {
+        let (bytes, mut end) = (self.read_file().unwrap_or_default(), FRAMES_AT);
+        while let Some((frame, next)) = frame_at(&bytes, end).filter(|(_, next)| *next <= state.summary.end)
+            && let Ok(frame) = postcard::from_bytes(frame)
+        {
+            names.add_frame(frame)?;
+            end = next;
+        }
+        state.summary.has_hole |= end < state.summary.end;
+        Ok(!state.summary.has_hole)
+    }
+
+    /// Replaces the file by one with a single frame, which also has `names`. If those are all that the log has before the
+    /// position `mends_up_to`, a hole before that is forgotten.
+    pub(super) fn fold(&self, mut names: Names, mends_up_to: Option<Position>) -> Result<()> {
+        let mut state = self.state.lock();
+        let Some(state) = state.as_mut() else { return Ok(()) };
+        self.read_frames(state, &mut names)?;
+        let frame = framed(&names.into_frame()?, FRAMES_AT)?;
+        let end = FRAMES_AT + frame.len() as u64;
+        let has_hole = state.summary.has_hole && mends_up_to.is_none_or(|end| end < state.unnamed_until);
+        let summary = Summary { has_hole, end, folded_end: end, ..state.summary };
+        let replaced =
+            files::replace(&*self.disk, ACKNOWLEDGEMENT, &[summary.behind(state.head), frame].concat());
+        if replaced.is_err() {
+            drop(self.disk.remove(&files::temporary_name(ACKNOWLEDGEMENT)));
+        }
+        // After a failure, either file may have the name.
+        let file = self.disk.open(ACKNOWLEDGEMENT)?;
+        *state = match replaced {
+            Ok(()) => State { file, summary, ..*state },
+            Err(_) => {
+                let mut found = self.read_state(file, summary.checked_store);
+                found.summary.has_hole |= state.summary.has_hole;
+                State { head: state.head, unnamed_until: state.unnamed_until, ..found }
+            }
+        };
+        replaced
+    }
+
+    /// Returns whether a fold was due. If it fails, the next roster or start has it tried again.
+    pub(super) fn take_due_fold(&self) -> bool {
+        self.is_fold_due.swap(false, Ordering::Relaxed)
+    }
+
+    pub(super) fn fold_if_needed(&self) {
+        self.is_fold_due
+            .fetch_or(self.state.lock().as_ref().is_some_and(State::needs_fold), Ordering::Relaxed);
+    }
+}
+
+impl State {
+    fn needs_fold(&self) -> bool {
+        self.summary.has_hole || self.summary.has_doubled()
+    }
+
+    fn append(&mut self, frame: Frame) -> Result<()> {
+        let bytes = framed(&frame, self.summary.end)?;
+        let end = self.summary.end + bytes.len() as u64;
+        if end > MAX_BYTES {
+            return Err(StoreError::Full);
+        }
+        self.file.write_at(&bytes, self.summary.end)?;
+        self.summary.end = end;
+        Ok(())
+    }
+
+    fn write_start(&self) -> Result<()> {
+        Ok(self.file.write_at(&self.summary.behind(self.head), 0)?)
+    }
+}
+
+impl Summary {
+    pub fn has_doubled(&self) -> bool {
+        self.end > 2 * self.folded_end + SLACK_BYTES
+    }
+
+    /// All that lies before the frames.
+    fn behind(&self, head: Option<Head>) -> Vec<u8> {
+        let mut bytes = head.map_or(vec![0; Head::BYTES], Head::to_acknowledgement);
+        bytes.extend(postcard::to_stdvec(self).expect("a summary always has an encoding"));
+        bytes.resize(FRAMES_AT as usize - CHECKSUM_BYTES, 0);
+        files::append_checksum(0, &mut bytes, 0);
+        bytes
+    }
+
+    fn read(file: &[u8]) -> Option<Self> {
+        let start = files::strip_checksum(0, file.get(..FRAMES_AT as usize)?)?;
+        postcard::from_bytes(&start[Head::BYTES..])
+            .ok()
+            .filter(|it: &Self| (FRAMES_AT..=MAX_BYTES).contains(&it.end) && it.folded_end <= MAX_BYTES)
+    }
+}
+
+fn read_all(disk: &dyn Disk) -> Result<Vec<u8>> {
+    let file = files::open(disk, ACKNOWLEDGEMENT)?;
+    files::read(&*file, 0, file.size()?.min(MAX_BYTES) as usize)
+}
+
+/// For a second folder that moves.
+pub(in crate::store) fn copy(from: &dyn Disk, to: &dyn Disk) -> Result<()> {
+    files::replace(to, ACKNOWLEDGEMENT, &read_all(from)?)
+}
+
+/// Its length, its bytes and their checksum.
+fn framed(frame: &Frame, at: u64) -> Result<Vec<u8>> {
+    let body = postcard::to_stdvec(frame).map_err(std::io::Error::other)?;
+    let mut bytes = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+    files::append_checksum(at, &mut bytes, 0);
+    Ok(bytes)
+}
+
+/// The bytes of an intact frame, and where it ends.
+fn frame_at(file: &[u8], at: u64) -> Option<(&[u8], u64)> {
+    let rest = file.get(at as usize..)?;
+    let len = u32::from_le_bytes(*rest.first_chunk()?) as usize;
+    let whole = rest.get(..len.checked_add(size_of::<u32>() + CHECKSUM_BYTES)?)?;
+    Some((&files::strip_checksum(at, whole)?[size_of::<u32>()..], at + whole.len() as u64))
+}
+
+fn intact_end(file: &[u8], most: u64) -> u64 {
+    let next = |at: &u64| frame_at(file, *at).map(|(_, end)| end).filter(|end| *end <= most);
+    std::iter::successors(Some(FRAMES_AT), next).last().unwrap_or(FRAMES_AT)
+}

@@ -1,0 +1,109 @@
+//! The second folder keeps the **names** of the highest rosters that the device has held.
+//!
+//! A store that is wiped, restored or damaged can then say which rosters it lacks, and no older one answers in their place.
+//! The names lie behind that folder's copy of the head, which every commit syncs anyway. `journal/decisions/roster-names.md`
+//! has the reasons.
+
+mod file;
+mod names;
+
+pub use file::SecondHead;
+pub(super) use file::copy;
+
+use super::error::Result;
+use super::log::Record;
+use super::recovery::lost_rosters::visit_highest;
+use super::{RosterName, Store, View};
+pub(super) use names::NAMES_PER_TEAM;
+use names::Names;
+
+/// What the second folder says of the rosters that the device has held.
+pub(crate) struct HeldRosters {
+    /// Each live signer's highest few for each team, from the highest version down.
+    pub names: Vec<RosterName>,
+    /// The store has lost facts, and there may be rosters among them that have no name.
+    pub may_have_lost_unnamed: bool,
+}
+
+impl Store {
+    /// `None` if the store is known to hold all that is named.
+    pub(crate) fn rosters_to_check(&self, view: &View) -> Result<Option<HeldRosters>> {
+        let is_due = || self.has_replaced_another() || !self.is_caught_up();
+        let Some(second) = self.options.second_head.as_ref().filter(|_| is_due()) else { return Ok(None) };
+        let mut names = Names::new(view);
+        let is_whole = second.read_into(&mut names)?;
+        let (names, has_unnamed) = names.finish()?;
+        let has_loss = self.has_replaced_another() || self.has_unmended_loss();
+        Ok(Some(HeldRosters { names, may_have_lost_unnamed: has_loss && (has_unnamed || !is_whole) }))
+    }
+
+    /// What the store lacks of those is durably awaited.
+    pub(crate) fn note_rosters_checked(&self) {
+        let Some(second) = &self.options.second_head else { return };
+        if self.has_replaced_another() {
+            second.note_checked(self.lineage().store);
+        }
+        second.fold_if_needed();
+    }
+
+    fn has_replaced_another(&self) -> bool {
+        let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
+        summary.is_some_and(|(_, summary)| summary.checked_store != self.lineage().store)
+    }
+
+    /// For a `view` that has just been loaded. No commit has named the rosters behind the second folder's head.
+    pub(super) fn name_loaded_rosters(&self, view: &View, store: super::StoreId) {
+        let Some(second) = &self.options.second_head else { return };
+        let Some((head, _)) = second.summary() else { return };
+        let named_end =
+            head.filter(|head| head.store == store && head.end <= view.end).map_or(0, |it| it.end);
+        if named_end < view.indexed || view.last_roster.is_some_and(|at| at >= named_end) {
+            let name = |names: Names| if names.is_empty() { Ok(()) } else { second.fold(names, None) };
+            if let Err(error) = view.names_in_index().and_then(name) {
+                tracing::warn!(%error, "could not name the store's rosters in the second folder");
+                second.note_hole();
+            }
+        }
+    }
+
+    pub(super) fn are_names_due(&self) -> bool {
+        self.options.second_head.as_ref().is_some_and(|second| second.is_fold_due())
+    }
+
+    /// Drops the names that higher ones have replaced, and fills a hole from the index.
+    pub(super) fn fold_names(&self) -> Result<()> {
+        let view = self.view()?;
+        let Some(second) = self.options.second_head.as_ref().filter(|it| it.take_due_fold()) else {
+            return Ok(());
+        };
+        // While a loss has yet to be looked into, the hole is the only sign that a roster may be missing.
+        let is_settled = !self.has_unmended_loss()
+            && !self.has_replaced_another()
+            && self.other_acknowledgement.lock().is_none();
+        let folded = match second.summary() {
+            Some((_, summary)) if summary.has_hole && is_settled => {
+                view.names_in_index().and_then(|names| second.fold(names, Some(view.end)))
+            }
+            Some((_, summary)) if summary.has_doubled() => second.fold(Names::new(&view), None),
+            _ => Ok(()),
+        };
+        // The store works without its second folder.
+        folded.unwrap_or_else(|error| tracing::warn!(%error, "could not fold the names of rosters"));
+        Ok(())
+    }
+}
+
+impl View {
+    fn names_in_index(&self) -> Result<Names<'_>> {
+        let mut names = Names::new(self);
+        self.context.health.watch(visit_highest(&self.index, |name| names.add(name))).map(|()| names)
+    }
+
+    /// Those of the valid rosters among `records`.
+    pub(super) fn names_of<'r>(&self, records: impl Iterator<Item = &'r Record>) -> Result<Vec<RosterName>> {
+        let rosters = records.filter(|record| !record.pending && record.fact.as_roster().is_some());
+        let name =
+            |Record { fact, .. }: &Record| self.chain_of(fact).map(|chain| RosterName::of(fact, &chain));
+        rosters.filter_map(|record| name(record).transpose()).collect()
+    }
+}
