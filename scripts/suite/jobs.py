@@ -14,7 +14,7 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 PROGRAM = TARGET / "debug/meetsync"
 PREVIOUS_PROGRAM = TARGET / "previous-release/meetsync"
 PROCESS_TESTS = "crates/meetsync-cli/tests/processes"
-TOOLS = "age ip python openssl java jna npm chromium ssh sshd cc dbus strace unshare btrfs"
+TOOLS = "age ip python openssl java jna npm chromium ssh sshd cc dbus nft strace unshare btrfs"
 # The Rust tests of these packages start real daemons.
 REAL_TIME_PACKAGES = ("meetsync-cli", "meetsync-lab", "meetsync-ffi")
 
@@ -59,6 +59,8 @@ def tests_of_the_program() -> Iterator[Job]:
     ready = INSTALL, HAS_PROGRAM
     yield Job("list process tests", ["scripts/test-processes", "--list"], Kind.PREPARATION, ready, adds=process_test)
     yield Job("python client", ["scripts/test-python-client"], Kind.REAL_TIME, ready)
+    yield Job("radio adapters", ["scripts/test-radios"], Kind.REAL_TIME, ready)
+    yield Job("iroh example", ["scripts/test-iroh"], Kind.REAL_TIME, ready)
     yield Job("install browser tests", ["scripts/test-console", "--install"], Kind.PREPARATION, (INSTALL,))
     for file in sorted(Path("crates/meetsync-cli/tests/browser").glob("*.test.js")):
         command = ["scripts/test-console", "--installed", file.name]

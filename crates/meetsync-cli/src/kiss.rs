@@ -17,6 +17,9 @@ const UNNUMBERED: [u8; 2] = [0x03, 0xf0];
 /// More than the longest datagram behind the longest header.
 const MAX_FRAME_BYTES: usize = 2048;
 
+/// With less, the longest revocation would need more pieces than can be numbered.
+pub const LEAST_FRAME_BYTES: usize = 56;
+
 /// The longest datagram whose AX.25 frame has at most `max_frame_bytes`. KISS's own bytes never go on the air.
 ///
 /// A limit of 256 counts as 255, which is all that a LoRa modem sends. Earlier releases wrote 256 into every `config.toml`.

@@ -11,6 +11,7 @@ mod facts;
 mod fleet;
 mod listing;
 mod outlook;
+mod problems;
 mod signing;
 mod watching;
 
@@ -43,6 +44,7 @@ pub use meetsync_admin::{
     MAX_LIST_ENTRIES as MAX_LISTED, Reach, Reached, RevocationList, TeamCoverage, TeamList, TeamView,
 };
 pub use outlook::{CutOff, FleetQuery, ReachQuery, Reaches};
+pub use problems::{Problem, ProblemKind};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,
@@ -77,6 +79,9 @@ pub struct Status {
     /// The listed peers that the daemon has never met, or did not meet at its last try.
     #[serde(default)]
     pub unmet_peers: Vec<UnmetPeer>,
+    /// What stops news or answers now, each with its cause and cure. Only a daemon has any.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
     /// Whether a flush, a merge or a repair is under way or waiting.
     pub maintaining: bool,
     /// Whether the key is encrypted, and this process has no file or terminal to get the passphrase from. A daemon could

@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanDuration;
 use meetsync::Standing;
 use meetsync_admin::HandoverNeeds;
-use meetsync_cli::api::{Answer, Coverage, Reach, Status, UnmetPeer, Verdict};
+use meetsync_cli::api::{Answer, Coverage, Problem, Reach, Status, Verdict};
 use serde::Serialize;
 
 use super::old_keys::OldKeys;
@@ -73,7 +73,7 @@ pub fn status(context: &Context) -> Result<Exit> {
 
 fn status_text(
     names: &KeyNames,
-    Status { device, listen, unmet_peers, conflicts, .. }: &Status,
+    Status { device, listen, problems, conflicts, .. }: &Status,
     coverage: &Coverage,
     notes: Vec<String>,
 ) -> String {
@@ -160,14 +160,7 @@ fn status_text(
     lines.extend(
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been repaired.")),
     );
-    lines.extend(unmet_peers.iter().map(|UnmetPeer { address, met_before, reason }| {
-        let state = if *met_before {
-            "was not met at the last try"
-        } else {
-            "has not been met since the daemon started"
-        };
-        format!("The listed peer {address:?} {state}: {reason}.")
-    }));
+    lines.extend(problems.iter().map(|Problem { cause, cure, .. }| format!("PROBLEM: {cause}\n{cure}")));
     lines.extend(notes);
     lines.push(describe::conflicts(names, conflicts, None, true, |_| false));
     if conflicts.conflicts.iter().any(|one| one.brought_back.is_empty() && one.left_out.is_empty()) {

@@ -97,6 +97,9 @@ fn revoked_since(client: &mut Client, names: &KeyNames, before: &Status) -> Opti
 }
 
 fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static str> {
+    let has_stalled = report.fault == Some(Fault::Link)
+        && report.facts_received == 0
+        && Duration::from_millis(report.millis) >= daemon::STALL;
     let for_meeting = match report.outcome {
         Outcome::Cut if report.fault == Some(Fault::Disk) => Some(
             "What crossed is kept. See to the disk first: `meetsync status` says whether this device's is full or \
@@ -105,6 +108,10 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
         Outcome::Cut if report.fault == Some(Fault::Limit) => {
             Some("This device has reached a limit of its own. What crossed is kept, so meet again.")
         }
+        Outcome::Cut if has_stalled => Some(
+            "The peer may be gone or busy, or the path drops large packets. What crossed is kept. Meet again: after a \
+             stall, a running daemon sends smaller packets.",
+        ),
         // A device of another network is told nothing, not even that.
         Outcome::Cut if report.peer.is_none() => Some(
             "The other end proved no key. It may be busy, or belong to another network: compare the first line of \

@@ -6,6 +6,7 @@ use std::time::Duration;
 use meetsync::Device;
 use meetsync::platform::with_core_time;
 use meetsync::ticket::WholeRequest;
+use meetsync_cli::api::ProblemKind;
 use tokio::time::sleep;
 
 use super::{Node, threads};
@@ -13,6 +14,7 @@ use super::{Node, threads};
 /// A peer can cause any number of changes, so this takes a twentieth of one core at most.
 const REST_PER_WORK: u32 = 20;
 const LEAST_REST: Duration = Duration::from_millis(200);
+const CURE: &str = "See that its key can sign and its disk has room. It tries again after a later meeting.";
 
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
@@ -21,8 +23,8 @@ pub async fn run(node: Arc<Node>) {
         if node.device.signs_nothing_unasked() {
             continue;
         }
-        let device = node.device.clone();
-        let used = threads::run(move || with_core_time(|| sign_what_is_due(&device)).1).await;
+        let signer = node.clone();
+        let used = threads::run(move || with_core_time(|| sign_what_is_due(&signer)).1).await;
         node.worked.notify_one();
         sleep(LEAST_REST.max(used.unwrap_or_default() * REST_PER_WORK)).await;
     }
@@ -72,15 +74,19 @@ fn name_earlier_keys_of_revoked(device: &Device) {
     }
 }
 
-fn sign_what_is_due(device: &Device) {
-    match device.follow_handovers() {
-        Ok(0) => {}
-        Ok(facts) => tracing::info!(facts, "signed again under the chain that a handover has given"),
-        Err(error) => tracing::debug!(%error, "could not follow a handover, and will try again"),
+fn sign_what_is_due(Node { device, problems, .. }: &Node) {
+    let followed = device.follow_handovers();
+    problems.track(ProblemKind::Handover, &followed, "This device cannot follow a handover", CURE);
+    if let Ok(facts @ 1..) = followed {
+        tracing::info!(facts, "signed again under the chain that a handover has given");
     }
     name_earlier_keys_of_revoked(device);
-    match device.sign_bulletins() {
-        Ok(signed) => signed.iter().for_each(|fact| tracing::info!(id = %fact.id(), "signed a bulletin")),
-        Err(error) => tracing::debug!(%error, "could not sign a bulletin, and will try again"),
+    // After a failure the device rests, and signs nothing. So only a bulletin shows that the problem has passed.
+    let signed = device.sign_bulletins();
+    if !signed.as_ref().is_ok_and(Vec::is_empty) {
+        let what =
+            "This device cannot sign its bulletin, so depots that demand one will refuse the keys below it";
+        problems.track(ProblemKind::Bulletins, &signed, what, CURE);
     }
+    signed.iter().flatten().for_each(|fact| tracing::info!(id = %fact.id(), "signed a bulletin"));
 }

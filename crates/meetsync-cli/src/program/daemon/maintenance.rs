@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use meetsync::DiskError;
 use meetsync_admin::DeviceExt;
+use meetsync_cli::api::ProblemKind;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,6 +17,8 @@ use super::{Node, threads};
 const MAX_THREADS: usize = 3;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+const CURE: &str =
+    "Free some space, or repair the disk or mount it again. The daemon tries again every 10 s.";
 
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
@@ -48,8 +51,8 @@ pub async fn run(node: Arc<Node>) {
                     Ok(Some(work)) => work.map_err(Box::from),
                     Ok(None) | Err(_) => Err("it panicked".into()),
                 };
-                if let Err(error) = result {
-                    tracing::warn!(%error, "maintenance failed, and will be tried again");
+                node.problems.track(ProblemKind::Maintenance, &result, "The store's maintenance failed", CURE);
+                if result.is_err() {
                     retry_at = Some(Instant::now() + RETRY_AFTER);
                 }
             }

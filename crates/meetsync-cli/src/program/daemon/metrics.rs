@@ -8,15 +8,16 @@ use axum::middleware::Next;
 use axum::response::Response;
 use meetsync::{DiskError, Outcome, Report, Side, Standing};
 use meetsync_admin::DeviceExt;
-use meetsync_cli::api::{self, ApiError, ErrorCode};
+use meetsync_cli::api::{self, ApiError, ErrorCode, ProblemKind};
 use prometheus_client::encoding::{EncodeLabelSet, prometheus_text, text};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use strum::IntoEnumIterator;
 
-use super::{Node, maintenance};
+use super::{Node, maintenance, problems};
 
 /// The two name a counter differently, and node_exporter's textfile collector reads only the second.
 #[derive(Clone, Copy)]
@@ -50,6 +51,11 @@ struct Direction {
 struct RequestLabels {
     route: String,
     status: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct ProblemLabels {
+    kind: &'static str,
 }
 
 impl Default for Metrics {
@@ -99,6 +105,11 @@ impl Metrics {
         registry.register("meeting_bytes", "Bytes that crossed in meetings", self.bytes.clone());
         registry.register("unproved_calls", "Calls in which no key was proved", self.unproved_calls.clone());
         registry.register("request_seconds", "How long the API took to answer", self.request_seconds.clone());
+        registry.register(
+            "problems",
+            "What stops news or answers; the status has the cures",
+            count_problems(node),
+        );
         for (name, help, value) in gauges(node)? {
             registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
         }
@@ -110,6 +121,16 @@ impl Metrics {
         .map_err(|error| ErrorCode::Failed.because(error))?;
         Ok(page)
     }
+}
+
+/// Every kind is there, so that an alert sees its problem end.
+fn count_problems(node: &Node) -> Family<ProblemLabels, Gauge> {
+    let (counts, problems) = (Family::<_, Gauge>::default(), problems::current(node));
+    for kind in ProblemKind::iter() {
+        let count = problems.iter().filter(|problem| problem.kind == kind).count();
+        counts.get_or_create(&ProblemLabels { kind: kind.into() }).set(count as i64);
+    }
+    counts
 }
 
 type GaugeValue = (&'static str, &'static str, u64);

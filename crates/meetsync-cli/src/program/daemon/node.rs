@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use meetsync::fact::Signer;
+use meetsync::fact::{Date, Role, Signer};
 use meetsync::{Device, Identity, Standing};
 use meetsync_admin::{DeviceExt, FleetSurvey};
 use meetsync_cli::api::Progress;
@@ -16,6 +16,7 @@ use super::console::Console;
 use super::meetings::Meetings;
 use super::metrics::Metrics;
 use super::peers::PeerFinder;
+use super::problems::Problems;
 use crate::output;
 
 /// An open device, with all that the daemon keeps beside it.
@@ -27,6 +28,7 @@ pub struct Node {
     pub listen: Option<SocketAddr>,
     pub meetings: Meetings,
     pub peers: PeerFinder,
+    pub problems: Problems,
     pub metrics: Metrics,
     pub console: Console,
     pub checked_ahead: CheckedAhead,
@@ -70,6 +72,7 @@ impl Node {
             device,
             signer,
             meetings: Meetings::new(config.max_meetings),
+            problems: Problems::default(),
             metrics: Metrics::default(),
             console: Console::default(),
             checked_ahead: CheckedAhead::default(),
@@ -118,6 +121,20 @@ impl Node {
     pub fn keep_credentials(&self) {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
+        }
+    }
+
+    /// By the founder's clock.
+    pub fn founding_date(&self) -> Date {
+        self.credentials.lock().charter.date()
+    }
+
+    /// Whether its credentials are those of a root, or of an admin that a root has enrolled.
+    pub fn is_near_a_root(&self) -> bool {
+        match &self.credentials.lock().chain[..] {
+            [] => true,
+            [only] => only.as_enrollment().is_some_and(|enrollment| enrollment.role == Role::Admin),
+            _ => false,
         }
     }
 

@@ -97,6 +97,10 @@ class Addresses(ProcessTest):
         self.root.ok("revoke", self.stolen, "--yes")
         self.assertTrue(comes_to_hold(lambda: self.tablet.standing(self.stolen) == "revoked"))
 
+    def test_a_silent_name_server_shows_in_the_status(self):
+        self.serve_tablet("away.test")
+        self.assertTrue(comes_to_hold(lambda: "server does not answer" in " ".join(self.tablet.run("status").stdout.split())))
+
     def test_a_peer_whose_name_has_moved_is_followed(self):
         base = f"base.test:{self.root.serve('127.0.61.7:0').address.split(':')[1]}"
         (self.home / "base.test").write_text("127.0.61.8")

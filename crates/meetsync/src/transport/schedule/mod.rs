@@ -226,6 +226,12 @@ impl Schedule {
         Some(self.budget.meter.as_ref()?.bytes_left(self.clock.uptime()))
     }
 
+    /// Whether ordinary facts wait for the metered link's cap. A try under way has paid beforehand, so it is false then.
+    pub fn is_metered_cap_spent(&self) -> bool {
+        let is_trying = self.dialing.keys().any(|address| self.budget.is_metered(address));
+        !is_trying && self.budget.meter.as_ref().is_some_and(|meter| meter.allows_at() > self.clock.uptime())
+    }
+
     /// Tells the schedule what the device now holds. After a revocation, every peer that may lack it is due at once,
     /// and a long meeting with it is begun anew. After an enrollment or a change to a roster, they are due soon.
     /// Other facts wait for the budget, so that several share a meeting.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meetsync::{Broadcast, Heard};
+use meetsync_cli::api::ProblemKind;
 use meetsync_cli::kiss::{self, Decoder};
 
 use super::{Node, threads};
@@ -30,11 +31,13 @@ pub async fn run(node: Arc<Node>) {
         return;
     }
     loop {
-        let node = node.clone();
+        let radio = node.clone();
         let room = kiss::room_in(node.config.kiss_max_bytes);
-        let start = move || node.device.broadcast(room).map(|one| keep_open(&node, one));
+        let start = move || radio.device.broadcast(room).map(|one| keep_open(&radio, one));
         let error = threads::run(start).await.and_then(Result::err);
-        tracing::error!(?error, "the radio has stopped, and will be started again");
+        let error = error.map_or("its thread panicked".into(), |error| error.to_string());
+        let cure = "The daemon starts it again within 30 s. If that keeps failing, restart the daemon.";
+        node.problems.report(ProblemKind::Radio.with(format!("The radio has stopped: {error}."), cure));
         tokio::time::sleep(LONGEST_RETRY).await;
     }
 }
@@ -47,6 +50,7 @@ fn keep_open(node: &Node, mut broadcast: Broadcast) -> Infallible {
         let (tried, mut turns) = (Instant::now(), 0);
         let Err(error) = Port::open(name, node.config.kiss_baud).and_then(|port| {
             tracing::info!(port = name, "the radio's modem is connected");
+            node.problems.clear(ProblemKind::Radio);
             exchange(node, &mut broadcast, port, &mut turns)
         });
         let turns_in_doubt = LONGEST_SILENT_OUTAGE.div_duration_f64(usual_turn(node)).ceil() as u64;
@@ -54,11 +58,21 @@ fn keep_open(node: &Node, mut broadcast: Broadcast) -> Infallible {
         if tried.elapsed() > LONGEST_RETRY {
             pause = FIRST_RETRY;
         }
-        if pause < LONGEST_RETRY {
-            tracing::warn!(port = name, %error, "no modem answers; going on without it, and trying again");
-        }
+        let cause = format!("The radio is silent, since no modem answers at {name:?}: {error}.");
+        node.problems.report(ProblemKind::Radio.with(cause, cure_for(&error)));
         std::thread::sleep(pause);
         pause = LONGEST_RETRY.min(2 * pause);
+    }
+}
+
+fn cure_for(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::PermissionDenied => {
+            "Let the daemon's user open it, on Debian by the group `dialout`, and restart the daemon."
+        }
+        _ => {
+            "Connect the modem or start its adapter, and the daemon will find it. Or correct `kiss_port` and restart the daemon."
+        }
     }
 }
 
@@ -81,11 +95,23 @@ fn exchange(
         }
         *turns += 1;
         match broadcast.next_turn() {
-            Ok(Some(datagram)) => port.send(&kiss::encode(&node.config.kiss_callsign, &datagram))?,
+            Ok(Some(datagram)) => send(node, &mut port, &datagram)?,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "the radio has missed a turn"),
         }
     }
+}
+
+fn send(node: &Node, port: &mut Port, datagram: &[u8]) -> io::Result<()> {
+    if port.send(&kiss::encode(&node.config.kiss_callsign, datagram))? {
+        node.problems.clear(ProblemKind::Radio);
+    } else {
+        node.problems.report(ProblemKind::Radio.with(
+            "The radio's modem did not take the last frame.",
+            "Restart the modem. If it is only slower than the daemon, lengthen `kiss_every`.",
+        ));
+    }
+    Ok(())
 }
 
 fn hear(node: &Node, broadcast: &mut Broadcast, datagram: &[u8]) {

@@ -41,11 +41,11 @@ impl Port {
         }
     }
 
-    /// What a busy modem does not take is lost, as it might be on the air.
-    pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+    /// Returns whether the modem took it. What a busy modem does not take is lost, as it might be on the air.
+    pub fn send(&mut self, frame: &[u8]) -> io::Result<bool> {
         match self.0.write_all(frame) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
-            sent => sent,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            sent => sent.map(|()| true),
         }
     }
 }

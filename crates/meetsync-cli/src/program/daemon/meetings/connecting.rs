@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync_cli::Address;
-use socket2::Socket;
-use tokio::net::TcpStream;
+use socket2::{SockRef, Socket};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::segments::StalledHosts;
 use crate::daemon::threads;
 
 const CONNECT_TIME: Duration = Duration::from_secs(10);
@@ -32,11 +33,12 @@ pub async fn resolve_in_time(address: &Address) -> io::Result<Vec<SocketAddr>> {
 }
 
 /// Connects to whichever of `untried` answers first, and takes that one out.
-pub async fn connect(untried: &mut Vec<SocketAddr>) -> io::Result<Socket> {
+pub async fn connect(untried: &mut Vec<SocketAddr>, stalled: &StalledHosts) -> io::Result<Socket> {
     let (mut tries, mut waiting, mut errors) = (JoinSet::new(), untried.clone().into_iter(), Vec::new());
     loop {
         if let Some(address) = waiting.next() {
-            tries.spawn(async move { (address, timeout(CONNECT_TIME, TcpStream::connect(address)).await) });
+            let connecting = connect_to(address, stalled.segment_bytes(address.ip()));
+            tries.spawn(async move { (address, timeout(CONNECT_TIME, connecting).await) });
         }
         let ended = tokio::select! {
             ended = tries.join_next() => ended,
@@ -54,6 +56,14 @@ pub async fn connect(untried: &mut Vec<SocketAddr>) -> io::Result<Socket> {
             Err(error) => errors.push(error),
         }
     }
+}
+
+async fn connect_to(address: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(Err(error)) = segment_bytes.map(|bytes| SockRef::from(&socket).set_tcp_mss(bytes)) {
+        tracing::debug!(%error, "could not ask for small segments");
+    }
+    socket.connect(address).await
 }
 
 pub fn tuned(stream: TcpStream) -> io::Result<Socket> {

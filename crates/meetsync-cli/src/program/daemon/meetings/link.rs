@@ -1,7 +1,7 @@
 //! One meeting's connection, as the rest of the daemon sees it.
 
 use std::io::{ErrorKind, Read};
-use std::net::Shutdown;
+use std::net::{IpAddr, Shutdown};
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -19,6 +19,8 @@ use tokio::io::unix::AsyncFd;
 
 /// How long to wait for the peer's own hang-up.
 const LINGER: Duration = Duration::from_secs(2);
+/// Longer than a round trip, even by satellite.
+pub const STALL: Duration = Duration::from_secs(3);
 /// More than a caller's first words.
 const MOST_PEEKED: usize = 2048;
 
@@ -34,10 +36,12 @@ pub struct Link {
     /// Non-blocking.
     stream: Socket,
     address: String,
+    peer_ip: Option<IpAddr>,
     side: Side,
     up_since: Instant,
     so_far: Mutex<Option<Report>>,
     is_interrupted: AtomicBool,
+    has_stalled: AtomicBool,
 }
 
 impl PartialEq for Link {
@@ -49,17 +53,24 @@ impl PartialEq for Link {
 impl Link {
     pub fn new(stream: Socket, address: String, side: Side) -> Self {
         Self {
+            peer_ip: stream.peer_addr().ok().and_then(|peer| Some(peer.as_socket()?.ip())),
             stream,
             address,
             side,
             up_since: Instant::now(),
             so_far: Mutex::default(),
             is_interrupted: AtomicBool::new(false),
+            has_stalled: AtomicBool::new(false),
         }
     }
 
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    /// `None` over Bluetooth.
+    pub fn peer_ip(&self) -> Option<IpAddr> {
+        self.peer_ip
     }
 
     pub fn side(&self) -> Side {
@@ -74,6 +85,11 @@ impl Link {
 
     pub fn has_heard_anything(&self) -> bool {
         self.so_far.lock().as_ref().is_some_and(|report| report.bytes_received > 0)
+    }
+
+    /// Whether the meeting has ended by a fault of the link, a while after the last whole message came.
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled.load(SeqCst)
     }
 
     /// Waits until what the peer has said `is_enough`, or it has gone. If that cannot be watched, it does not wait.
@@ -110,6 +126,7 @@ impl Link {
     /// Moves bytes both ways until the session is over, the link goes, or a limit is reached.
     pub fn carry(&self, session: Session, limits: Limits, on_admit: impl FnOnce(Vec<Key>)) -> Report {
         let mut on_admit = Some(on_admit);
+        let (mut bytes_heard, mut last_heard) = (0, Instant::now());
         let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
         let mut report =
             Driver::new(session, limit).with_byte_limit(limits.bytes).run(&self.stream, |session| {
@@ -118,8 +135,13 @@ impl Link {
                 {
                     on_admit(chain);
                 }
-                *self.so_far.lock() = Some(session.report());
+                let report = session.report();
+                if report.bytes_received > bytes_heard {
+                    (bytes_heard, last_heard) = (report.bytes_received, Instant::now());
+                }
+                *self.so_far.lock() = Some(report);
             });
+        self.has_stalled.store(report.fault == Some(Fault::Link) && last_heard.elapsed() >= STALL, SeqCst);
         if self.is_interrupted.load(SeqCst) && report.fault == Some(Fault::Link) {
             report.reason = Some(Next::HANG_UP_REASON.into());
         }

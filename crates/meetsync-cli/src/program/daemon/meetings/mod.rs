@@ -4,6 +4,7 @@ mod connecting;
 mod fair_cap;
 mod link;
 mod lobby;
+mod segments;
 mod turns;
 
 use std::collections::VecDeque;
@@ -18,7 +19,7 @@ use meetsync::fact::Key;
 use meetsync::transport::Schedule;
 use meetsync::{Report, Side};
 use meetsync_cli::Address;
-use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
+use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting, ProblemKind};
 use parking_lot::Mutex;
 use socket2::Socket;
 use tokio::net::TcpListener;
@@ -27,13 +28,16 @@ use tokio::sync::oneshot;
 use super::Node;
 pub use connecting::resolve;
 use fair_cap::FairCap;
-pub use link::Limits;
 use link::Link;
+pub use link::{Limits, STALL};
 pub use lobby::MAX_WAITING;
 use lobby::{Caller, Lobby};
+use segments::{StalledCalls, StalledHosts};
 use turns::{Turn, Turns};
 
 const MEETINGS_REMEMBERED: usize = 100;
+const CALLS_CURE: &str =
+    "Raise the daemon's limits on open files, threads or memory, or lower `max_meetings`.";
 
 /// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
 /// stop none that this device dials.
@@ -42,6 +46,8 @@ pub struct Meetings {
     admitted: Mutex<FairCap<Key, Arc<Link>>>,
     dialed: Mutex<Vec<(Dialed, Arc<Link>)>>,
     dial_turns: Turns,
+    stalled: StalledHosts,
+    pub stalled_calls: StalledCalls,
     /// The latest first.
     past: Mutex<VecDeque<PastMeeting>>,
 }
@@ -53,6 +59,8 @@ impl Meetings {
             admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Turns::new(max_meetings),
+            stalled: StalledHosts::default(),
+            stalled_calls: StalledCalls::default(),
             past: Mutex::default(),
         }
     }
@@ -126,13 +134,12 @@ impl Drop for Registration {
 /// Takes every call.
 pub async fn accept(node: Arc<Node>, listener: TcpListener) {
     loop {
-        match listener.accept().await.and_then(|(stream, from)| Ok((connecting::tuned(stream)?, from))) {
+        let call = listener.accept().await.and_then(|(stream, from)| Ok((connecting::tuned(stream)?, from)));
+        node.problems.track(ProblemKind::Listening, &call, "This device could not take a call", CALLS_CURE);
+        match call {
             Ok((socket, from)) => drop(answer(&node, socket, from.to_string(), Some(from.ip()))),
-            Err(error) => {
-                // The usual cause, too many open files, would come straight back.
-                tracing::warn!(%error, "could not take a call");
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            }
+            // The usual cause, too many open files, would come straight back.
+            Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
         }
         // Only once its other tasks have run does the lobby know who has spoken, and who has been hung up on.
         tokio::task::yield_now().await;
@@ -154,14 +161,16 @@ pub async fn meet_callers(node: Arc<Node>) {
         let started = spawn(move || {
             let _ended = ended;
             let Registration { node, link } = &registration;
-            if let Err(error) =
-                run_meeting(node, link, Limits::default(), |chain| node.meetings.admit(link, chain))
-            {
-                tracing::warn!(from = link.address(), %error, "could not meet a caller");
-            }
+            // A failure is among the device's problems.
+            _ = run_meeting(node, link, Limits::default(), |chain| node.meetings.admit(link, chain));
         });
-        if let Err(error) = started {
-            tracing::warn!(%error, "could not take a call");
+        if started.is_err() {
+            node.problems.track(
+                ProblemKind::Listening,
+                &started,
+                "This device could not take a call",
+                CALLS_CURE,
+            );
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
@@ -199,6 +208,9 @@ pub async fn dial_any(
             report = meet_dialed(node, link.clone(), limits, dialed) => report?,
             never = node.meetings.dial_turns.hold(turn, dialed, &link) => match never {},
         };
+        if let Some(host) = link.peer_ip().filter(|_| link.has_stalled()) {
+            node.meetings.stalled.add(host);
+        }
         if report.peer.is_some() {
             return Ok(report);
         }
@@ -216,7 +228,7 @@ async fn connect_in_turn<'a>(
     let (turns, addresses) = (&node.meetings.dial_turns, untried.clone());
     let socket = {
         let _turn = turns.to_connect().await;
-        connecting::connect(untried).await?
+        connecting::connect(untried, &node.meetings.stalled).await?
     };
     if let Some(turn) = turns.to_meet_now(dialed) {
         return Ok((socket, turn));
@@ -227,7 +239,7 @@ async fn connect_in_turn<'a>(
     dialed.tell_schedule(node, |schedule| schedule.set_awaiting_turn(name, true));
     let turn = turns.to_meet(dialed).await;
     dialed.tell_schedule(node, |schedule| schedule.set_awaiting_turn(name, false));
-    Ok((connecting::connect(untried).await?, turn))
+    Ok((connecting::connect(untried, &node.meetings.stalled).await?, turn))
 }
 
 fn unreachable(name: &str, tried: &[SocketAddr], error: &io::Error) -> ApiError {
@@ -313,7 +325,13 @@ fn run_meeting(
     limits: Limits,
     on_admit: impl FnOnce(Vec<Key>),
 ) -> Result<Report, meetsync::Error> {
-    let report = link.carry(node.device.meet(link.side())?, limits, on_admit);
+    let session = node.device.meet(link.side());
+    let cure = "See to that cause. This ends with the next meeting that begins.";
+    node.problems.track(ProblemKind::Meetings, &session, "This device cannot begin a meeting", cure);
+    let report = link.carry(session?, limits, on_admit);
+    if link.side() == Side::Listener && link.peer_ip().is_some() {
+        node.meetings.stalled_calls.note(link.has_stalled(), report.peer.is_some());
+    }
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     }

@@ -4,22 +4,25 @@
 //! holds none of the places for dialing, and keeps the device from no peer that it has found before.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
+use meetsync::Report;
 use meetsync::transport::{Attempt, Peer};
-use meetsync::{Outcome, Report};
 use meetsync_cli::Address;
-use meetsync_cli::api::{ApiError, UnmetPeer};
+use meetsync_cli::api::{ApiError, Problem, ProblemKind, UnmetPeer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::failures::{self, Failure};
 use crate::daemon::Node;
 use crate::daemon::meetings::{self, Dialed, Limits};
 
+const SLOW_LOOK_UP: Duration = Duration::from_secs(5);
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
@@ -38,7 +41,7 @@ struct State {
     addresses: Vec<SocketAddr>,
     has_been_met: bool,
     /// Why the last try failed.
-    problem: Option<String>,
+    problem: Option<Failure>,
 }
 
 impl ListedPeers {
@@ -78,10 +81,27 @@ impl ListedPeers {
         let describe = |peer: &Arc<ListedPeer>| {
             let State { addresses, has_been_met, problem } = &*peer.state.lock();
             let so_far = if addresses.is_empty() { "it is being looked up" } else { "no try has ended yet" };
-            let reason = problem.clone().or_else(|| (!has_been_met).then(|| so_far.into()))?;
+            let reason = problem.as_ref().map(|problem| problem.reason.clone());
+            let reason = reason.or_else(|| (!has_been_met).then(|| so_far.into()))?;
             Some(UnmetPeer { address: peer.text.clone(), met_before: *has_been_met, reason })
         };
         self.all().filter_map(describe).collect()
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = Problem> {
+        self.all().filter_map(|peer| {
+            let State { has_been_met, problem, .. } = &*peer.state.lock();
+            let Failure { reason, cure } = problem.as_ref()?;
+            let state = if *has_been_met {
+                "was not met at the last try"
+            } else {
+                "has not been met since the daemon started"
+            };
+            Some(
+                ProblemKind::ListedPeer
+                    .with(format!("The listed peer {:?} {state}: {reason}.", peer.text), *cure),
+            )
+        })
     }
 }
 
@@ -90,11 +110,13 @@ impl ListedPeer {
     pub async fn follow(self: Arc<Self>, node: Arc<Node>) {
         let address: Address = match self.text.parse() {
             Ok(address) => address,
-            Err(error) => return self.note_problem(error.to_string()),
+            Err(error) => {
+                return self.note_problem(Failure { reason: error.to_string(), cure: failures::BAD_ADDRESS });
+            }
         };
         let mut pause = FIRST_RETRY;
         loop {
-            let found = meetings::resolve(&address).await;
+            let found = self.look_up(&address).await;
             let known = self.state.lock().addresses.clone();
             match found {
                 Ok(found) => {
@@ -106,7 +128,8 @@ impl ListedPeer {
                     }
                 }
                 Err(error) if known.is_empty() => {
-                    self.note_problem(format!("cannot find {address}: {error}"));
+                    let reason = format!("cannot find {address}: {error}");
+                    self.note_problem(Failure { reason, cure: failures::UNKNOWN_NAME });
                     sleep(pause).await;
                     pause = LONGEST_RETRY.min(2 * pause);
                     continue;
@@ -119,12 +142,29 @@ impl ListedPeer {
         }
     }
 
+    /// A name server that has gone silent gives no error for minutes.
+    async fn look_up(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
+        let mut found = pin!(meetings::resolve(address));
+        if let Ok(found) = timeout(SLOW_LOOK_UP, &mut found).await {
+            return found;
+        }
+        if self.state.lock().addresses.is_empty() {
+            let reason = format!("cannot find {address}: the name server does not answer");
+            self.note_problem(Failure { reason, cure: failures::UNKNOWN_NAME });
+        }
+        found.await
+    }
+
     pub async fn dial(&self, node: &Arc<Node>) -> Result<Report, ApiError> {
         self.is_dialed.notify_one();
         let addresses = self.state.lock().addresses.clone();
         let limits = Limits { time: None, bytes: node.peers.schedule.lock().byte_limit(&self.text) };
         let met = meetings::dial_any(node, &self.text, addresses, limits, Dialed::Listed).await;
-        match met.as_ref().map_or_else(|error| Some(error.message.clone()), problem_of) {
+        // A meeting that the metered link's cap has cut is no fault of the peer's.
+        let is_capped = |report: &Report| {
+            limits.bytes.is_some_and(|cap| report.bytes_received + report.bytes_sent >= cap)
+        };
+        match Failure::of(&met).filter(|_| !met.as_ref().is_ok_and(is_capped)) {
             Some(problem) => self.note_problem(problem),
             None => {
                 let mut state = self.state.lock();
@@ -134,18 +174,10 @@ impl ListedPeer {
         met
     }
 
-    fn note_problem(&self, reason: String) {
-        if self.state.lock().problem.replace(reason.clone()).is_none() {
+    fn note_problem(&self, problem: Failure) {
+        let reason = problem.reason.clone();
+        if self.state.lock().problem.replace(problem).is_none() {
             tracing::warn!(peer = self.text, reason, "a listed peer is not being met");
         }
     }
-}
-
-fn problem_of(report: &Report) -> Option<String> {
-    let what = match report.outcome {
-        Outcome::Refused => "the meeting was refused",
-        _ if report.peer.is_none() => "the other end proved no key, so it may be busy or of another network",
-        _ => return None,
-    };
-    Some(std::iter::once(what).chain(report.reason.as_deref()).join(": "))
 }

@@ -4,15 +4,17 @@
 #[cfg_attr(not(target_os = "linux"), path = "no_bluetooth.rs")]
 mod bluetooth;
 mod discovery;
+mod failures;
 mod listed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use meetsync::transport::{Meter, Next, Schedule};
 use meetsync::{Device, Report};
 use meetsync_cli::Config;
-use meetsync_cli::api::{self, ErrorCode};
+use meetsync_cli::api::{self, ErrorCode, Problem, ProblemKind};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -21,6 +23,7 @@ use tokio::time::sleep;
 use super::meetings::{self, Dialed, Limits};
 use super::{Node, threads};
 use bluetooth::Bluetooth;
+use failures::LastFailure;
 use listed::ListedPeers;
 
 pub struct PeerFinder {
@@ -28,6 +31,8 @@ pub struct PeerFinder {
     pub listed: ListedPeers,
     rescheduled: Notify,
     is_finding: AtomicBool,
+    last_found: LastFailure,
+    last_heard: LastFailure,
 }
 
 impl PeerFinder {
@@ -42,6 +47,8 @@ impl PeerFinder {
             listed: ListedPeers::new(&[&config.peers[..], &config.metered_peers].concat()),
             rescheduled: Notify::new(),
             is_finding: AtomicBool::new(false),
+            last_found: LastFailure::default(),
+            last_heard: LastFailure::default(),
         })
     }
 
@@ -54,6 +61,30 @@ impl PeerFinder {
             low_battery: schedule.is_battery_low(),
             metered_bytes_left: schedule.metered_bytes_left(),
         }
+    }
+
+    /// A failed try at a peer that is not listed counts for `longest`.
+    pub fn problems(&self, longest: Duration) -> Vec<Problem> {
+        let (peers, is_cap_spent) = {
+            let schedule = self.schedule.lock();
+            (schedule.peers(), schedule.is_metered_cap_spent())
+        };
+        let (heard, found): (Vec<_>, Vec<_>) = peers
+            .into_iter()
+            .filter(|peer| !peer.listed)
+            .partition(|peer| peer.address.starts_with(bluetooth::PREFIX));
+        let others = [
+            self.last_found.problem(ProblemKind::FoundPeers, "on the local network", &found, longest),
+            self.last_heard.problem(ProblemKind::BluetoothPeers, "over Bluetooth", &heard, longest),
+            is_cap_spent.then(|| {
+                ProblemKind::MeteredCap.with(
+                    "The cap of the metered link is used up, so rosters and enrollments wait. Revocations still go.",
+                    "Run `meetsync meet` with that peer, which is not capped. Or raise `metered_bytes_per_day` and \
+                     restart the daemon.",
+                )
+            }),
+        ];
+        self.listed.problems().chain(others.into_iter().flatten()).collect()
     }
 
     pub fn replaces(&self, address: &str, other: &Report) -> bool {
@@ -125,13 +156,17 @@ async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: 
             if let Some(peer) = node.peers.listed.get(&address) {
                 return peer.dial(&node).await;
             }
-            match bluetooth.dial(&node, &address, psm).await {
-                Some(report) => report,
+            let (tried, last) = match bluetooth.dial(&node, &address, psm).await {
+                Some(tried) => (tried, &node.peers.last_heard),
                 None => {
                     let found = address.parse().map_err(|error| ErrorCode::BadRequest.because(error))?;
-                    meetings::dial_any(&node, &address, vec![found], Limits::default(), Dialed::Found).await
+                    let tried =
+                        meetings::dial_any(&node, &address, vec![found], Limits::default(), Dialed::Found);
+                    (tried.await, &node.peers.last_found)
                 }
-            }
+            };
+            last.note(&tried);
+            tried
         }
     };
     // The try must end even if it panics.

@@ -3,16 +3,22 @@
 use std::sync::Arc;
 
 use meetsync::Report;
-use meetsync_cli::api::ApiError;
+use meetsync_cli::api::{ApiError, ProblemKind};
 
 use crate::daemon::Node;
+
+pub const PREFIX: &str = "bluetooth:";
 
 #[derive(Default)]
 pub struct Bluetooth {}
 
 impl Bluetooth {
-    pub async fn run(&self, _: &Arc<Node>) {
-        tracing::warn!("Bluetooth works only on Linux; going on over the network");
+    pub async fn run(&self, node: &Arc<Node>) {
+        let cure = "Start the daemon without `--bluetooth`, and meet over the network.";
+        node.problems.report(
+            ProblemKind::Bluetooth
+                .with("Bluetooth works only on Linux, so this device is going on over the network.", cure),
+        );
         std::future::pending().await
     }
 

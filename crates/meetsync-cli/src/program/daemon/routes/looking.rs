@@ -11,7 +11,7 @@ use meetsync_cli::api::{
 
 use super::Shared;
 use super::plumbing::{Query, Reply, answer, answer_about, bad_request, respond, show};
-use crate::daemon::maintenance;
+use crate::daemon::{maintenance, problems};
 
 const CONFLICTS_IN_STATUS: usize = 10;
 const CONFLICTS_IN_PAGE: usize = 100;
@@ -63,6 +63,7 @@ pub async fn status(State(node): Shared) -> Reply {
             device: node.device.status()?,
             listen: node.listen,
             unmet_peers: node.listen.map(|_| node.peers.listed.unmet()).unwrap_or_default(),
+            problems: problems::current(node),
             lacks_passphrase: node.folder.lacks_passphrase()
                 || (node.listen.is_some() && node.folder.has_wrong_passphrase_file()),
             maintaining: maintenance::is_under_way(node),

@@ -84,8 +84,14 @@ function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds },
   return headline("warn", "Stale", what, whyStale(stale));
 }
 
-export function troubles({ caught_up, confirmed, has_members_secret, disk_full, mended }) {
+export function troubles({ caught_up, confirmed, has_members_secret, disk_full, mended, problems }) {
   return [
+    problems.length > 0 &&
+      banner(
+        "warn",
+        "News or answers are held up",
+        problems.map(({ cause, cure }, index) => [index > 0 && [el("br"), el("br")], sentence(cause), " ", sentence(cure)]),
+      ),
     caught_up &&
       !confirmed &&
       banner(

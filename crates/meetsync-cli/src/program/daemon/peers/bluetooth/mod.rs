@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bluer::{Adapter, Address, Session, Uuid};
 use meetsync::Report;
-use meetsync_cli::api::{ApiError, ErrorCode};
+use meetsync_cli::api::{ApiError, ErrorCode, ProblemKind};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -27,9 +27,11 @@ const TO_LISTENER: Uuid = Uuid::from_u128(0x1e193352_0fab_421b_9012_aecdd70b9241
 const TO_DIALER: Uuid = Uuid::from_u128(0x1e193353_0fab_421b_9012_aecdd70b9241);
 
 /// Begins a Bluetooth address in the schedule, the log and the API.
-const PREFIX: &str = "bluetooth:";
+pub const PREFIX: &str = "bluetooth:";
 /// BlueZ may start after the daemon, and an adapter be plugged in at any time.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+const CURE: &str = "Plug in an adapter, run `rfkill unblock bluetooth` and start BlueZ, and the daemon will find them. Its \
+                    user may need the group `bluetooth`.";
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -60,14 +62,12 @@ pub struct Bluetooth {
 impl Bluetooth {
     /// Advertises, scans and takes calls for as long as there is an adapter, and waits for one otherwise.
     pub async fn run(&self, node: &Arc<Node>) {
-        let mut said = String::new();
         loop {
             let Err(error) = self.serve(node).await;
-            let was_on = self.adapter.lock().take().is_some();
-            if was_on || said != error.to_string() {
-                tracing::warn!("cannot use Bluetooth: {error}; going on over the network");
-                said = error.to_string();
-            }
+            *self.adapter.lock() = None;
+            let cause =
+                format!("This device cannot use Bluetooth, and is going on over the network: {error}.");
+            node.problems.report(ProblemKind::Bluetooth.with(cause, CURE));
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

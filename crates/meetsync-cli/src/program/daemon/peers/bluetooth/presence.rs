@@ -9,6 +9,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bluer::adv::Advertisement;
 use bluer::{Adapter, AdapterEvent, Device, DiscoveryFilter, DiscoveryTransport};
 use futures_util::StreamExt;
+use meetsync_cli::api::ProblemKind;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -55,11 +56,18 @@ pub async fn scan(node: &Node, adapter: &Adapter) -> Result<Infallible> {
     adapter.set_discovery_filter(filter).await?;
     loop {
         // A busy controller may fail one scan, and that must not end the meetings under way.
-        if let Err(error) = scan_once(node, adapter).await {
+        let scanned = scan_once(node, adapter).await;
+        let cure = "If that lasts, restart BlueZ, or unplug the adapter and plug it in again.";
+        node.problems.track(
+            ProblemKind::Bluetooth,
+            &scanned,
+            "The last scan for Bluetooth peers failed",
+            cure,
+        );
+        if let Err(error) = scanned {
             if !adapter.is_powered().await? {
                 return Err(error);
             }
-            tracing::debug!(%error, "a scan failed");
             sleep(SCAN_TIME).await;
         }
         sleep(TIME_TO_STOP).await;

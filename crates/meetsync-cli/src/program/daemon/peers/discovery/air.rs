@@ -38,7 +38,11 @@ impl Network {
     }
 }
 
-pub struct Air(UdpSocket);
+pub struct Air {
+    socket: UdpSocket,
+    /// On Linux, each holds the membership of one network. See [`Air::join`].
+    members: Vec<(Network, Socket)>,
+}
 
 impl Air {
     pub fn open() -> io::Result<Self> {
@@ -52,33 +56,42 @@ impl Air {
         // Other systems would then send from the group's address.
         let ip = if cfg!(target_os = "linux") { *GROUP.ip() } else { Ipv4Addr::UNSPECIFIED };
         socket.bind(&SocketAddrV4::new(ip, GROUP.port()).into())?;
-        UdpSocket::from_std(socket.into()).map(Self)
+        Ok(Self { socket: UdpSocket::from_std(socket.into())?, members: Vec::new() })
     }
 
-    /// It fails if the network has gone, or has been joined already.
-    pub fn join(&self, network: &Network) {
-        let _ = self.0.join_multicast_v4(*GROUP.ip(), network.ip);
+    /// Linux lets a socket join only 20 networks, and a laptop with containers has more. But there a socket hears every
+    /// network that any socket has joined, so each membership has a socket of its own, which is bound to nothing.
+    pub fn join(&mut self, network: &Network) -> io::Result<()> {
+        if !cfg!(any(target_os = "linux", target_os = "android")) {
+            return match self.socket.join_multicast_v4(*GROUP.ip(), network.ip) {
+                Err(joined_already) if joined_already.kind() == io::ErrorKind::AddrInUse => Ok(()),
+                joined => joined,
+            };
+        }
+        if self.members.iter().all(|(joined, _)| joined != network) {
+            let member = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+            member.join_multicast_v4(GROUP.ip(), &network.ip)?;
+            self.members.push((*network, member));
+        }
+        Ok(())
     }
 
     /// It never waits. Every packet is repeated before long, and any may be lost on the air too.
-    pub fn send(&self, network: &Network, packet: &[u8]) {
-        let socket = SockRef::from(&self.0);
-        if let Err(error) =
-            socket.set_multicast_if_v4(&network.ip).and_then(|()| socket.send_to(packet, &GROUP.into()))
-        {
-            tracing::debug!(%error, from = %network.ip, "could not send to the local network");
-        }
+    pub fn send(&self, network: &Network, packet: &[u8]) -> io::Result<()> {
+        let socket = SockRef::from(&self.socket);
+        socket.set_multicast_if_v4(&network.ip)?;
+        socket.send_to(packet, &GROUP.into()).map(drop)
     }
 
     /// As [`Air::send`], to one asker.
     pub fn reply(&self, to: SocketAddrV4, packet: &[u8]) {
-        if let Err(error) = SockRef::from(&self.0).send_to(packet, &to.into()) {
+        if let Err(error) = SockRef::from(&self.socket).send_to(packet, &to.into()) {
             tracing::debug!(%error, %to, "could not answer a query");
         }
     }
 
     pub async fn receive(&self, packet: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
-        self.0.recv_from(packet).await
+        self.socket.recv_from(packet).await
     }
 }
 

@@ -17,6 +17,8 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use itertools::Itertools;
+use meetsync_cli::api::{Problem, ProblemKind};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::daemon::Node;
@@ -33,19 +35,25 @@ const SECONDS_TO_LIVE: u16 = 120;
 /// Several times as many as the schedule keeps.
 const MAX_NEIGHBOURS: usize = 1024;
 const MAX_PACKET_BYTES: usize = 9000;
+/// The system hands a sender its own packets at once, through the same firewall as any other.
+const LONGEST_ECHO: Duration = Duration::from_secs(3);
+const OR_LIST: &str = "Or list the peers as `peers` in config.toml.";
 
 /// Runs until the node stops, and then says goodbye.
 pub async fn run(node: &Node, listen: SocketAddr) {
     let mut presence = Presence { listen, air: None, announcers: Vec::new(), neighbours: HashMap::new() };
     let keep_trying = async {
-        let mut said = String::new();
         loop {
             let Err(error) = presence.keep_up(node).await;
             presence.air = None;
             node.peers.is_finding.store(false, Relaxed);
-            if std::mem::replace(&mut said, error.to_string()) != said {
-                tracing::warn!(%error, "cannot find peers on the local network, and will try again; or list them as `peers` in config.toml");
-            }
+            node.problems.report(ProblemKind::Discovery.with(
+                format!("This device cannot find peers on the local network: {error}."),
+                format!(
+                    "Stop the program that keeps UDP port {} to itself, if one does. {OR_LIST}",
+                    GROUP.port()
+                ),
+            ));
             sleep(LOOK_FOR_NETWORKS_EVERY).await;
         }
     };
@@ -55,7 +63,7 @@ pub async fn run(node: &Node, listen: SocketAddr) {
     }
     node.peers.is_finding.store(false, Relaxed);
     if let Some(air) = &presence.air {
-        presence.announcers.iter().for_each(|announcer| announcer.announce(air, 0));
+        presence.announcers.iter_mut().for_each(|announcer| announcer.announce(air, 0));
     }
 }
 
@@ -77,6 +85,10 @@ impl Presence {
                 self.follow_networks(now)?;
                 self.forget_the_silent(node, now);
                 node.peers.is_finding.store(true, Relaxed);
+                match self.problem() {
+                    Some(problem) => node.problems.report(problem),
+                    None => node.problems.clear(ProblemKind::Discovery),
+                }
                 next_look = now + LOOK_FOR_NETWORKS_EVERY;
             }
             let air = self.air.as_ref().ok_or(io::ErrorKind::NotConnected)?;
@@ -99,21 +111,49 @@ impl Presence {
     fn follow_networks(&mut self, now: Instant) -> io::Result<()> {
         let networks = Network::all(self.listen.ip())?;
         if self.announcers.extract_if(.., |one| !networks.contains(&one.network)).count() > 0 {
-            // A socket can join only so many networks, and those that have gone would count.
+            // The memberships of networks that have gone end with it.
             self.air = None;
         }
-        let air = self.air.take().map_or_else(Air::open, Ok)?;
+        let mut air = self.air.take().map_or_else(Air::open, Ok)?;
         for network in networks {
-            air.join(&network);
             if self.announcers.iter().all(|one| one.network != network) {
                 self.announcers.push(Announcer::new(network, self.listen.port(), now)?);
             }
+        }
+        for announcer in &mut self.announcers {
+            announcer.join_error = air.join(&announcer.network).err();
         }
         self.air = Some(air);
         Ok(())
     }
 
+    /// A firewall that drops packets gives no error, so the test is whether the device hears its own announcements.
+    fn problem(&self) -> Option<Problem> {
+        if self.announcers.is_empty() {
+            return Some(ProblemKind::Discovery.with(
+                format!(
+                    "This device finds no peers: no local IPv4 network is up on which it listens ({}).",
+                    self.listen
+                ),
+                format!("Join a network, with `listen` on 0.0.0.0. {OR_LIST}"),
+            ));
+        }
+        let faults = self.announcers.iter().filter_map(|one| Some((one.fault()?, one.network.ip)));
+        let faults = faults.into_group_map().into_iter().sorted();
+        let faults =
+            faults.map(|(fault, ips)| format!("from {}, {fault}", ips.iter().join(" and "))).join("; ");
+        (!faults.is_empty()).then(|| {
+            ProblemKind::Discovery.with(
+                format!("This device finds no peers {faults}."),
+                format!("Let UDP to {GROUP} in and out through this machine's firewall. {OR_LIST}"),
+            )
+        })
+    }
+
     fn hear(&mut self, node: &Node, from: SocketAddrV4, packet: &[u8]) {
+        for announcer in self.announcers.iter_mut().filter(|one| one.network.holds(*from.ip())) {
+            announcer.unheard_since = None;
+        }
         let Some(heard) = packets::read(packet) else { return };
         let now = Instant::now();
         for announcer in self.announcers.iter_mut().filter(|one| one.network.holds(*from.ip())) {
@@ -173,6 +213,11 @@ struct Announcer {
     next_query: Instant,
     /// After the next query. It is short at first, in case packets are lost.
     pause: Duration,
+    join_error: Option<io::Error>,
+    /// Of the last announcement.
+    send_error: Option<io::Error>,
+    /// The first announcement since anything was heard on this network.
+    unheard_since: Option<Instant>,
 }
 
 impl Announcer {
@@ -188,7 +233,21 @@ impl Announcer {
             replies_left: 0,
             next_query: now,
             pause: LEAST_PAUSE,
+            join_error: None,
+            send_error: None,
+            unheard_since: None,
         })
+    }
+
+    fn fault(&self) -> Option<String> {
+        match (&self.join_error, &self.send_error) {
+            (Some(error), _) => Some(format!(
+                "since it cannot join the multicast group ({error}), as when net.ipv4.igmp_max_memberships is 0"
+            )),
+            (_, Some(error)) => Some(format!("since it cannot send ({error})")),
+            _ => (self.unheard_since?.elapsed() > LONGEST_ECHO)
+                .then(|| "since it does not even hear its own announcements".into()),
+        }
     }
 
     /// Returns when the next packet is due.
@@ -199,7 +258,8 @@ impl Announcer {
             (self.quiet_until, self.next_announcement) = (now + LEAST_PAUSE, now + self.pause);
         }
         if self.next_query <= now {
-            air.send(&self.network, &packets::query());
+            // What fails here fails for the announcements too.
+            _ = air.send(&self.network, &packets::query());
             (self.next_query, self.pause) = (now + self.pause, REPEAT_EVERY.min(2 * self.pause));
         }
         self.next_announcement.min(self.next_query)
@@ -215,7 +275,9 @@ impl Announcer {
         }
     }
 
-    fn announce(&self, air: &Air, seconds_to_live: u16) {
-        air.send(&self.network, &packets::announcement(&self.name, self.address, seconds_to_live));
+    fn announce(&mut self, air: &Air, seconds_to_live: u16) {
+        let packet = packets::announcement(&self.name, self.address, seconds_to_live);
+        self.send_error = air.send(&self.network, &packet).err();
+        self.unheard_since.get_or_insert_with(Instant::now);
     }
 }
