@@ -417,7 +417,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ended every meeting before the revocations had crossed | fixed by the home |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | open (wrong yes) |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | limit A |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | limit A |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
@@ -744,7 +744,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3442](bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | fixed |
 | [3443](bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
 | [3460](bug-3460-three-seeds-that-aim-at-the-home.md) | Three of 1,000 seeds that aim at the home fail | fixed |
-| [4000](bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | open (stop) |
+| [4000](bug-4000-a-lost-seal-and-a-kill.md) | A kill after a failed write of the seal counts as a boot | fixed |
 | [4001](bug-4001-a-meeting-sends-the-same-facts-for-long.md) | A meeting with a full disk sends the same facts thousands of times | open (stall) |
 | [4050](bug-4050-a-failed-read-passed-for-damage.md) | A failed read at a start passed for damage | fixed |
 | [4051](bug-4051-a-declined-import-is-not-awaited.md) | A removal that a full disk declined in an import was not awaited | fixed |
@@ -861,7 +861,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6203](bug-6203-an-export-on-an-overlay.md) | On an overlay, an export used up the reserve | fixed |
 | [6204](bug-6204-a-large-team-made-a-phone-keep-the-network.md) | A root's 25th device in a team made a phone keep the whole network | fixed |
 | [6300](bug-6300-an-edit-above-a-conflict.md) | An edit above a conflict signs a list that was not agreed | fixed |
-| [6311](bug-6311-a-whole-device-ignores-a-full-witness.md) | A whole device that is behind ignores its witness's word that a subtree is full | open (wrong yes) |
+| [6311](bug-6311-a-whole-device-ignores-a-full-witness.md) | A whole device that is behind ignores its witness's word that a subtree is full | fixed |
 | [6400](bug-6400-an-honest-list-is-too-long.md) | An honest follower lists more ids than its leader takes | fixed |
 | [6500](bug-6500-a-woken-device-waits.md) | A device that had slept sat out the rest of its pause | fixed |
 | [6501](bug-6501-a-frame-is-longer-than-its-setting.md) | A radio's frames were 16 bytes longer than `kiss_max_bytes` | fixed |
@@ -880,19 +880,21 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6900](bug-6900-a-failed-import-passes-over-removals.md) | An import on a failing disk passed over the removals in the rest of the bundle | fixed |
 | [6901](bug-6901-an-old-copy-of-the-gap.md) | An old copy of the gap hid a later carrier | fixed |
 | [6902](bug-6902-one-word-ends-two-refusals.md) | The cure for a lasting wait also closed the gap | fixed |
-| [6903](bug-6903-a-restored-store-forgets-removals.md) | A restored or wiped store allows the members that it had seen removed | open (wrong yes) |
-| [6904](bug-6904-no-file-for-the-gap.md) | A disk on which no file can be made forgets the gap at a kill | open (wrong yes) |
+| [6903](bug-6903-a-restored-store-forgets-removals.md) | A restored or wiped store allows the members that it had seen removed | fixed |
+| [6904](bug-6904-no-file-for-the-gap.md) | A disk on which no file can be made forgets the gap at a kill | fixed |
 | [6906](bug-6906-a-gaps-files-keep-the-bar-out.md) | A gap's empty files kept the second folder's bar out | fixed |
-| [6907](bug-6907-two-cases-that-the-gap-misses.md) | Two cases that the gap misses | open (wrong yes) |
+| [6907](bug-6907-two-cases-that-the-gap-misses.md) | Two cases that the gap misses | fixed |
 | [7000](bug-7000-a-hook-with-the-wrong-folder.md) | An SSH hook with the wrong folder let a login in, and never ended it | fixed |
 | [7100](bug-7100-an-upgraded-radio-sends-256-bytes.md) | An upgraded device could still send frames of 256 bytes | fixed |
 | [7101](bug-7101-a-sleep-during-a-try.md) | A sleep that began during a try was not noticed | fixed |
 | [7102](bug-7102-an-earlier-depot-resends-the-network.md) | A depot of the previous release sends a phone the network in every meeting | open (cost) |
 | [7103](bug-7103-a-single-datagram-needlessly-short.md) | A single datagram was short although the whole revocation would have fitted | fixed |
 | [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
-| [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | open (wrong yes) |
+| [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
 | [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | open (stall) |
+| [7900](bug-7900-twenty-bridges-hide-the-wifi.md) | A laptop with 20 container bridges found no peers, and said that it was finding | fixed |
+| [7901](bug-7901-a-path-drops-large-packets.md) | Where large packets vanished, a device stayed stale and blamed a busy peer | fixed |
 
 <!-- to here -->
