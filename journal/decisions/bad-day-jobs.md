@@ -53,4 +53,6 @@ Seconds, from one run of the `dev` profile, on a shared machine with a load of a
 | `roster history` | 0.06 | 0.01 | 0.001 | 2.1 | 0.20 | 0.02 for 1,000 versions |
 | `recipients` | stale | 0.005 | 0.001 | stale | 0.007 | 0.002 |
 
+Through the Python bindings, on the small store, the plan took 0.04, the papers 0.17 and the revocations 0.48. The history and the members took 0.001 or less.
+
 The worst gap between the program and the API was the sync of each paper, so 32 threads now write them. With no daemon, every command took 2.1 s on the large store, `status` too, with under 0.1 s of processor time for that one. That store had just been copied, and the cause was not looked for.

@@ -26,7 +26,7 @@ class Batches(NetworkTest):
         (paper,) = self.root.papers([on_paper])
         self.meet(admin, self.root)
         self.assertEqual(admin.allowed_members("north"), sorted([on_paper, kept]))
-        admin.add_facts([fact.bytes for fact in read_paper(paper.paper)])
+        admin.add_facts([fact.encoded for fact in read_paper(paper.paper)])
         self.assertEqual(admin.allowed_members("north"), [kept])
 
         (roster,) = admin.roster_history("north").rosters

@@ -3,11 +3,13 @@
 import csv
 import io
 import json
+import os
 import shutil
+import subprocess
 import unittest
 
 from one_secret import ask
-from support import ERROR, NO, YES, ProcessTest
+from support import ERROR, GIVE_UP_SECONDS, NO, PROGRAM, YES, ProcessTest
 from syncs import power_cut
 
 SIGN = "--even-if-stale", "--yes"
@@ -150,17 +152,35 @@ class Revoking(Crate):
 
 
 class Interrupted(ProcessTest):
-    def test_a_second_run_finishes_after_a_power_cut_at_any_sync(self):
-        root, sheet, disk = self.founder(), self.home / "sheet.csv", self.home / "disk"
-        (root.dir / "config.toml").write_text("disk_reserve_bytes = 262144\n")
+    def crate(self, count):
+        root, sheet = self.founder(), self.home / "sheet.csv"
+        (root.dir / "config.toml").write_text("disk_reserve_bytes = 262144\ndisk_ballast_bytes = 0\n")
         requests, invitation = self.home / "requests", root.ok("invite")["invitation"]
         requests.mkdir()
-        # More than one commit holds.
-        for n in range(70):
+        for n in range(count):
             (requests / f"t{n}").write_text(self.device(f"t{n}").ok("join", invitation)["request"])
-        sheet.write_text("request\n" + "\n".join(f"t{n}" for n in range(70)))
+        sheet.write_text("request\n" + "\n".join(f"t{n}" for n in range(count)))
         keys = {one["key"] for one in root.ok("enroll-all", requests, sheet, *SIGN)["enrolled"]}
         sheet.write_text("\n".join(["key", *keys]))
+        return root, sheet, keys
+
+    def test_a_second_run_finishes_after_a_full_disk(self):
+        # More than the small reserve holds.
+        _, _, keys = self.crate(700)
+        script = """mkdir disk; mount -t tmpfs -o size=64m none disk; cp -a root disk
+        run() { "$0" --dir disk/root --json "$@" || true; }
+        run status > /dev/null; cat /dev/zero > disk/filler || true
+        run revoke-all sheet.csv --yes; rm disk/filler; run revoke-all sheet.csv --yes; run list revocations"""
+        command = ["unshare", "-rm", "sh", "-ec", script, os.path.abspath(PROGRAM)]
+        done = subprocess.run(command, cwd=self.home, capture_output=True, text=True, timeout=GIVE_UP_SECONDS)
+        self.assertEqual(done.returncode, YES, done.stderr)
+        full, finished, listed = map(json.loads, done.stdout.splitlines())
+        self.assertEqual((full["error"]["code"], finished["revoked"]), ("disk_full", True))
+        self.assertEqual({one["revoked"]["key"] for one in listed["revocations"]}, keys)
+
+    def test_a_second_run_finishes_after_a_power_cut_at_any_sync(self):
+        # More than one commit holds.
+        (root, sheet, keys), disk = self.crate(70), self.home / "disk"
         original, root.dir, counts = root.dir, disk / "root", []
         for sync in range(1000):
             shutil.copytree(original, root.dir, symlinks=True)
