@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use meetsync_lab::forecast::{DatagramParameters, Parameters, Totals};
 use meetsync_lab::history::MachineHistory;
 use meetsync_lab::report::{self, LinkCosts, Partition, Report};
-use meetsync_lab::run::{Hosts, Options, Part};
+use meetsync_lab::run::{Excerpt, Hosts, Options, Part, prepare};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
 use meetsync_lab::script::Script;
@@ -52,9 +52,16 @@ pub enum FleetCommand {
         #[command(flatten)]
         speed: SpeedArgs,
     },
+    /// Do once what is the same on every machine: make the worlds, sign the facts, and cut the scenario into parts
+    Prepare {
+        #[command(flatten)]
+        args: RunArgs,
+        #[arg(long)]
+        machines: usize,
+    },
     /// Play a whole scenario on this machine, and check it
     Run(RunArgs),
-    /// Play this machine's part of a scenario. Run it again to rejoin
+    /// Play this machine's part of a scenario, or of the folder that `prepare` wrote. Run it again to rejoin
     Play {
         #[command(flatten)]
         args: RunArgs,
@@ -115,7 +122,7 @@ pub enum FleetCommand {
 #[derive(Args)]
 pub struct RunArgs {
     scenario: PathBuf,
-    /// Where to leave the journal, the history and the logs
+    /// Where to leave the journal, the history and the logs, or what `prepare` writes
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
@@ -187,6 +194,10 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let forecast = Totals::forecast(&Scenario::read(&scenario)?, &link_costs(&costs)?)?;
             println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&report::read(&report)?));
         }
+        FleetCommand::Prepare { args, machines } => {
+            let (scenario, options) = args.options()?;
+            println!("{}", prepare(&scenario, machines, &options)?);
+        }
         FleetCommand::Run(args) => {
             let (scenario, options) = args.options()?;
             return play(&Scenario::read(&scenario)?, &options);
@@ -217,7 +228,12 @@ fn link_costs(report: &Path) -> Result<Vec<LinkCosts>> {
 
 fn play_part(scenario: &Path, options: &Options, start: Option<u64>) -> Result<ExitCode> {
     let began = Instant::now();
-    let part = Part::resumable(&Scenario::read(scenario)?, options)?;
+    let part = if scenario.is_dir() {
+        let (scenario, excerpt) = Excerpt::read(scenario, options)?;
+        Part::resumable(&scenario, Some(excerpt), options)?
+    } else {
+        Part::resumable(&Scenario::read(scenario)?, None, options)?
+    };
     part.timetable
         .as_ref()
         .inspect(|table| println!("the facts are signed after {:.0?}; {table}", began.elapsed()));

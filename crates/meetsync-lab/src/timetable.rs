@@ -45,6 +45,7 @@ impl Playback {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Timetable {
     /// For each step.
     pub starts: Vec<WallMs>,
@@ -121,6 +122,11 @@ impl Timetable {
         }
         table.trace_progress(steps);
         Ok(Some(table))
+    }
+
+    /// The same times, for a script that has only these steps.
+    pub fn only(&self, steps: &[usize]) -> Self {
+        Self { starts: steps.iter().map(|&step| self.starts[step]).collect(), ..self.clone() }
     }
 
     pub fn machine_of(&self, device: NodeRef) -> usize {

@@ -101,6 +101,7 @@ fn build(folder: &Path, world: &World, catalog: &mut Catalog) -> Result<()> {
     })?;
     founder.snapshot(&Folder::lock(&unfinished.join(SNAPSHOT))?)?;
     drop(founder);
+    fs::remove_dir_all(store.with_extension("revocations"))?;
     fs::remove_dir_all(store)?;
     write_stamps(&unfinished.join(STAMPS), world, catalog)?;
     File::open(&unfinished)?.sync_all()?;

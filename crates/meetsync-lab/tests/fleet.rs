@@ -42,8 +42,12 @@ impl Fleet {
         self.must(&format!("generate --devices 48 {STORY} --out scenario"));
         let hosts = [(); MACHINES].map(|()| format!("127.0.0.1:{}", free_port()));
         fs::write(self.path("hosts"), hosts.join("\n")).unwrap();
-        let part = |index| {
-            format!("play scenario --hosts hosts --index {index} --out out/{index} --speed 300 --max-rate 4")
+        let speed = "--speed 300 --max-rate 4";
+        self.must(&format!("prepare scenario --machines {MACHINES} {speed} --out prepared"));
+        // Machines that work everything out for themselves must agree with those that were spared that.
+        let part = move |index| {
+            let scenario = if index == 0 { "scenario" } else { "prepared" };
+            format!("play {scenario} --hosts hosts --index {index} --out out/{index} {speed}")
         };
         (0..MACHINES).for_each(|index| self.must(&part(index)));
         let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
@@ -157,9 +161,10 @@ fn devices_share_their_files_and_some_are_upgraded() {
     let upgrades = report.failures.interrupted_upgrades;
     assert!(upgrades.of > 0 && upgrades.hits == 0);
     assert!(report.revoked_round_trips_if_upgraded.samples < report.figures.revoked_round_trips.samples);
+    assert!(report.load.answering_about_others.hits > 0);
     assert!(report.load.refusals["just_started"].all > 0);
     let disks = report.load.unshared_mb;
-    assert!(disks.without_junk.max.unwrap() < 3.0 && disks.begun_on_earlier_release.p50.unwrap() > 3.0);
+    assert!(disks.without_junk.max.unwrap() < 3.0 && disks.begun_on_earlier_release.p50.unwrap() < 3.0);
 }
 
 #[test]

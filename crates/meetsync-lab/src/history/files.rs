@@ -75,7 +75,7 @@ pub struct Refusals {
 pub struct DiskUse {
     pub unshared_kib: u64,
     pub has_junk: bool,
-    /// An earlier release cannot share its second copy.
+    /// An upgrade may have rewritten files that it shared.
     pub began_earlier: bool,
 }
 
@@ -93,6 +93,11 @@ pub struct Sample {
     /// teams aside, and how many of them answer.
     pub due_to_answer: u32,
     pub due_and_answering: u32,
+    /// Those of them that run this release and were asked about a member of another team, and how many answered.
+    #[serde(default)]
+    pub asked_about_others: u32,
+    #[serde(default)]
+    pub answering_about_others: u32,
     /// Since the sample before.
     pub devices_cpu_ms: u64,
     pub lab_cpu_ms: u64,

@@ -103,11 +103,11 @@ pub enum Seen {
     Nothing {},
 }
 
-/// A node came to hold the fact of a `revoke` event.
+/// A node came to hold the fact of a `revoke` event, or a roster that `removes` a member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learnt {
     pub node: String,
-    /// Of the `revoke` event.
+    /// Of that event.
     pub line: usize,
     pub key: String,
     pub at_ms: f64,

@@ -1,18 +1,29 @@
-//! When each device could first have had a revocation, if every meeting of at least 10 round trips between
-//! running devices had passed it on.
+//! When each device could first have had a revocation or a removal, if every meeting between running devices that
+//! was long enough had passed it on.
 
 use crate::catalog::FactRef;
 use crate::schedule::is_long_enough;
-use crate::script::{Action, Control, NodeRef, Step};
+use crate::script::{Action, Control, Meeting, NodeRef, Step};
 
-/// For each device, the step by which it has `revocation`, if any.
+/// What passes a revocation on in the ideal.
+pub fn has_ten_round_trips(meeting: &Meeting) -> bool {
+    is_long_enough(meeting.limit.as_secs_f64(), meeting.link)
+}
+
+/// What passes a removal on.
+pub fn has_two_seconds(meeting: &Meeting) -> bool {
+    meeting.limit.as_secs() >= 2
+}
+
+/// For each device, the step by which it has `news`, if any.
 ///
 /// Only `honest` devices pass it on or get it: a stolen one is owed nothing, and owes nothing.
 /// `was_possible` rules out the steps that could not have brought it to a device, for a reason outside the schedule.
 pub fn ideal(
     steps: &[Step],
-    revocation: FactRef,
+    news: FactRef,
     honest: &[bool],
+    passes_it_on: fn(&Meeting) -> bool,
     was_possible: impl Fn(usize, NodeRef) -> bool,
 ) -> Vec<Option<usize>> {
     let mut reached = vec![None; honest.len()];
@@ -26,7 +37,7 @@ pub fn ideal(
                 running[*device] = honest[*device] && !matches!(control, Control::Kill | Control::Pause)
             }
             Action::Give { facts, to }
-                if facts.iter().any(|&(_, fact)| fact == revocation)
+                if facts.iter().any(|&(_, fact)| fact == news)
                     && to.is_some_and(|to| was_possible(number, to)) =>
             {
                 owed.extend(to)
@@ -36,7 +47,7 @@ pub fn ideal(
                 if reached[a].is_some() != reached[b].is_some()
                     && running[a]
                     && running[b]
-                    && is_long_enough(meeting.limit.as_secs_f64(), meeting.link)
+                    && passes_it_on(meeting)
                     && was_possible(number, if reached[a].is_some() { b } else { a })
                 {
                     reached[a].get_or_insert(number);
@@ -77,11 +88,11 @@ mod tests {
         let (revocation, honest) =
             (*script.revocations.keys().next().unwrap(), [true, true, true, true, true, false]);
         assert_eq!(
-            ideal(&script.steps, revocation, &honest, |_, _| true),
+            ideal(&script.steps, revocation, &honest, has_ten_round_trips, |_, _| true),
             [Some(1), None, Some(3), Some(9), None, None]
         );
         assert_eq!(
-            ideal(&script.steps, revocation, &honest, |step, _| step != 3),
+            ideal(&script.steps, revocation, &honest, has_ten_round_trips, |step, _| step != 3),
             [Some(1), None, None, None, None, None]
         );
     }

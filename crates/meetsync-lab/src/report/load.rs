@@ -29,6 +29,9 @@ pub struct Load {
     /// Over all samples: of the running devices that had had a meeting of 3 s with a witness since their start, stolen
     /// ones and the flooders' teams aside, how many answered about their own team.
     pub answering_when_due: Ratio,
+    /// The same for those of this release, about a member of a random other team.
+    #[serde(default)]
+    pub answering_about_others: Ratio,
     /// Over the same samples, and all running devices.
     pub refusals: BTreeMap<String, Refusals>,
     pub unshared_mb: UnsharedDisk,
@@ -40,7 +43,7 @@ pub struct Load {
 pub struct UnsharedDisk {
     pub without_junk: Distribution,
     pub with_junk: Distribution,
-    /// These have a second copy of their own, and are in neither of the above.
+    /// These are in neither of the above.
     pub begun_on_earlier_release: Distribution,
 }
 
@@ -91,6 +94,10 @@ impl Load {
             answering_when_due: Ratio {
                 hits: samples().map(|sample| u64::from(sample.due_and_answering)).sum(),
                 of: samples().map(|sample| u64::from(sample.due_to_answer)).sum(),
+            },
+            answering_about_others: Ratio {
+                hits: samples().map(|sample| u64::from(sample.answering_about_others)).sum(),
+                of: samples().map(|sample| u64::from(sample.asked_about_others)).sum(),
             },
             late_ms: Distribution::of(merged.meetings().filter_map(|(step, meeting)| {
                 Some(Some(rounded(meeting.up_ms? - f64::from(merged.starts[step]))))

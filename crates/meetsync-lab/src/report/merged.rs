@@ -210,9 +210,11 @@ impl<'a> Merged<'a> {
 
     /// Whether a node of this step then ran an earlier release.
     pub fn has_earlier_release(&self, step: usize) -> bool {
-        self.script.steps[step].nodes().iter().any(|node| {
-            self.script.kind(*node) == Kind::Earlier && self.upgrades.get(node).is_none_or(|&at| at > step)
-        })
+        self.script.steps[step].nodes().into_iter().any(|node| self.runs_earlier_release(node, step))
+    }
+
+    pub fn runs_earlier_release(&self, node: NodeRef, step: usize) -> bool {
+        self.script.kind(node) == Kind::Earlier && self.upgrades.get(&node).is_none_or(|&at| at > step)
     }
 
     /// Whether a node of this step is of such a kind.

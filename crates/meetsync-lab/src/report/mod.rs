@@ -46,10 +46,14 @@ const ON_TIME_TARGET: f64 = 0.999;
 const ON_TIME_IF_OWED_TARGET: f64 = 0.9999;
 /// Of the devices that are due to answer about their own team, the share that must.
 const ANSWERING_TARGET: f64 = 0.99;
+/// Of those that run this release, the share that must answer about a member of a random other team.
+const ANSWERING_ABOUT_OTHERS_TARGET: f64 = 0.995;
+/// Of the (device, removal) pairs that the ideal reaches, the share that must be no later than it.
+const REMOVALS_ON_TIME_TARGET: f64 = 0.99;
 /// For the slowest 1% of revocations, over all meetings.
 const ROUND_TRIPS_TARGET: f64 = 4.0;
 /// The same, between devices of this release.
-const UPGRADED_ROUND_TRIPS_TARGET: f64 = 3.0;
+const UPGRADED_ROUND_TRIPS_TARGET: f64 = 2.0;
 /// Of the meetings that had twice the time they needed, the share that must finish.
 const FINISH_TARGET: f64 = 0.99;
 const FLOOD_ROWS_IN_SUMMARY: usize = 6;
@@ -268,6 +272,16 @@ impl Report {
                 ROUND_TRIPS_TARGET,
                 self.figures.revoked_round_trips,
                 "The same, whatever their releases",
+            ),
+            at_least(
+                ANSWERING_ABOUT_OTHERS_TARGET,
+                self.load.answering_about_others,
+                "times an upgraded device that had met a witness answered for another team",
+            ),
+            at_least(
+                REMOVALS_ON_TIME_TARGET,
+                self.spreading.removals_on_time,
+                "(upgraded device, removal) pairs were no later than the ideal",
             ),
         ]
     }

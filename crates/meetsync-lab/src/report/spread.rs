@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::ideal::ideal;
+use super::ideal::{has_ten_round_trips, has_two_seconds, ideal};
 use super::merged::Merged;
 use super::{Ratio, Rows, count, rounded};
 use crate::catalog::FactRef;
@@ -28,6 +28,12 @@ pub struct Spreading {
     pub on_time_by_schedule_alone: Ratio,
     /// The same as `on_time`, with an ideal in which no meeting brings news to a device that it refuses as cut off.
     pub on_time_if_owed: Ratio,
+    /// Of the (device, removal) pairs that the ideal reaches, for devices of this release outside the flooders' teams.
+    #[serde(default)]
+    pub removals_on_time: Ratio,
+    /// The same, with an ideal in which only meetings between devices of this release pass a removal on.
+    #[serde(default)]
+    pub removals_on_time_among_upgraded: Ratio,
     pub misses_by_cause: BTreeMap<Cause, u64>,
     pub first_misses: Vec<String>,
     pub revocations: Vec<Revocation>,
@@ -81,6 +87,9 @@ impl Spreading {
             on_time: Ratio::default(),
             on_time_by_schedule_alone: Ratio::default(),
             on_time_if_owed: Ratio::default(),
+            removals_on_time: tracer.removals_on_time(|_| true),
+            removals_on_time_among_upgraded: tracer
+                .removals_on_time(|step| !merged.has_earlier_release(step)),
             misses_by_cause: BTreeMap::new(),
             first_misses: Vec::new(),
             revocations: Vec::new(),
@@ -88,7 +97,7 @@ impl Spreading {
         for &fact in merged.script.revocations.keys() {
             let ideals = [
                 tracer.ideal_given_failures(fact, |_, _| true),
-                ideal(&merged.script.steps, fact, &tracer.honest, |_, _| true),
+                ideal(&merged.script.steps, fact, &tracer.honest, has_ten_round_trips, |_, _| true),
                 tracer.ideal_given_failures(fact, |step, device| {
                     !tracer.was_refused_as_cut_off(device, fact, step)
                 }),
@@ -133,6 +142,13 @@ impl Spreading {
             ("no later than the ideal".into(), self.on_time.to_string()),
             ("the same, had nothing failed".into(), self.on_time_by_schedule_alone.to_string()),
         ];
+        if self.removals_on_time.of > 0 {
+            rows.push(("removals no later than the ideal".into(), self.removals_on_time.to_string()));
+            rows.push((
+                "  carried only by this release".into(),
+                self.removals_on_time_among_upgraded.to_string(),
+            ));
+        }
         rows.extend(
             self.misses_by_cause.iter().map(|(cause, &n)| ("late".into(), format!("{}: {cause}", count(n)))),
         );
@@ -155,8 +171,12 @@ impl<'a> Tracer<'a> {
         }
         let numbers: HashMap<&str, NodeRef> =
             (0..script.nodes.len()).map(|node| (script.name(node), node)).collect();
-        let facts: HashMap<usize, FactRef> =
-            script.revocations.iter().map(|(&fact, &line)| (line, fact)).collect();
+        let facts: HashMap<usize, FactRef> = script
+            .revocations
+            .keys()
+            .chain(script.removals.keys())
+            .filter_map(|&fact| Some((script.news(fact)?.0, fact)))
+            .collect();
         let learnt = merged.records.iter().flat_map(|record| &record.learnt).filter_map(|learnt| {
             Some(((*numbers.get(&*learnt.node)?, *facts.get(&learnt.line)?), learnt.at_ms as WallMs))
         });
@@ -188,7 +208,36 @@ impl<'a> Tracer<'a> {
             }
             _ => !merged.failed_gives.contains(&step),
         };
-        ideal(steps, fact, &self.honest, was_possible)
+        let is_removal = merged.script.removals.contains_key(&fact);
+        ideal(
+            steps,
+            fact,
+            &self.honest,
+            if is_removal { has_two_seconds } else { has_ten_round_trips },
+            was_possible,
+        )
+    }
+
+    /// In the ideal, those meetings that `may_carry` one bring a removal to each device that keeps its team.
+    fn removals_on_time(&self, may_carry: impl Fn(usize) -> bool) -> Ratio {
+        let (merged, script) = (self.merged, self.merged.script);
+        let pairs = script.removals.iter().flat_map(|(&fact, removal)| {
+            let ideal = self.ideal_given_failures(fact, |step, device| {
+                may_carry(step)
+                    && script.keeps_team(script.nodes[device], removal.team)
+                    && !self.was_refused_as_cut_off(device, fact, step)
+            });
+            let is_due = |&(device, step): &(NodeRef, usize)| {
+                let is_flooded =
+                    script.team_of(script.nodes[device]).is_some_and(|team| script.is_flooded(team));
+                !is_flooded && !merged.runs_earlier_release(device, step)
+            };
+            reached(&ideal)
+                .filter(is_due)
+                .map(|(device, step)| self.miss(device, fact, step).is_none())
+                .collect_vec()
+        });
+        pairs.collect()
     }
 
     /// Why `device` did not have `fact` by the end of the ideal's `step`, if it did not.

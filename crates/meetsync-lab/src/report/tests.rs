@@ -55,6 +55,8 @@ fn report(cut_off_devices_meeting: &str) -> Report {
             machine_busy_percent: busy,
             due_to_answer: 4,
             due_and_answering: answering,
+            asked_about_others: 4,
+            answering_about_others: answering,
             ..Default::default()
         };
         json!({"sample": sample})
@@ -84,17 +86,47 @@ fn each_target_can_be_missed_and_only_a_refusal_excuses_a_cut_off_device() {
     let are_met = |report: &Report| report.targets().into_iter().map(|(is_met, _)| is_met).collect_vec();
     let (refused, cut) = (report("refused"), report("cut"));
     assert_eq!(refused.spreading.misses_by_cause, [(Cause::CutOff, 1)].into());
-    assert_eq!(are_met(&refused), [false, true, true, false, false, false]);
+    assert_eq!(are_met(&refused), [false, true, true, false, false, false, false, false]);
     assert_eq!(cut.spreading.misses_by_cause, [(Cause::NotPassedOn, 1)].into());
-    assert_eq!(are_met(&cut), [false; 6]);
+    assert_eq!(are_met(&cut), [false; 8]);
 }
 
 #[test]
-fn upgraded_devices_have_three_round_trips_and_all_have_four() {
+fn upgraded_devices_have_two_round_trips_and_all_have_four() {
     let mut report = report("refused");
-    for (round_trips, are_met) in [(3.0, [true, true]), (3.5, [false, true]), (4.5, [false, false])] {
+    for (round_trips, are_met) in
+        [(2.0, [true, true]), (2.5, [false, true]), (4.0, [false, true]), (4.5, [false, false])]
+    {
         report.revoked_round_trips_if_upgraded.p99 = Some(round_trips);
         report.figures.revoked_round_trips.p99 = Some(round_trips);
-        assert_eq!(report.targets()[4..].iter().map(|(is_met, _)| *is_met).collect_vec(), are_met);
+        assert_eq!(report.targets()[4..6].iter().map(|(is_met, _)| *is_met).collect_vec(), are_met);
     }
+}
+
+#[test]
+fn a_removal_is_due_after_every_meeting_of_two_seconds_at_a_device_of_this_release() {
+    let scenario = Scenario::parse(
+        r#"{"scenario": "t", "world": {"regions": 1, "teams": 1, "team_size": 8, "facts": 0}, "nodes": 6, "earlier": ["d3"]}
+{"at": 1, "do": "roster", "by": "d0", "team": 0, "version": 1, "members": ["d0"], "removes": "d7", "to": "d0"}
+{"at": 10, "do": "meet", "a": "d0", "b": "d1", "seconds": 1.9}
+{"at": 20, "do": "meet", "a": "d0", "b": "d2", "seconds": 2}
+{"at": 30, "do": "meet", "a": "d0", "b": "d3", "seconds": 2}
+{"at": 40, "do": "meet", "a": "d3", "b": "d4", "seconds": 2}"#,
+    )
+    .unwrap();
+    let script = Script::outline(&scenario, 1.0).unwrap();
+    let run = json!({"scenario": scenario.hash, "machines": 1, "speed": {"factor": 1, "max_rate": 100}, "start": 0});
+    let events = json!([{"joined": {"run": run, "machine": 0, "at": 0}}, "finished"]);
+    // `d2` is on time, and `d4` has it a second after its meeting has ended.
+    let learnt = [("d0", 1000), ("d2", 21_000), ("d4", 43_000)]
+        .map(|(node, at_ms)| json!({"node": node, "line": 2, "key": "d7", "at_ms": at_ms}));
+    let records = json!([{"line": 2, "do": "roster", "start_ms": 1000, "ms": 1, "learnt": learnt}]);
+    let history = MachineHistory {
+        records: serde_json::from_value(records).unwrap(),
+        events: serde_json::from_value(events).unwrap(),
+    };
+    let report = Report::new(&scenario, &script, vec![history], None).unwrap();
+    assert_eq!(report.spreading.removals_on_time, Ratio { hits: 2, of: 3 });
+    assert_eq!(report.spreading.removals_on_time_among_upgraded, Ratio { hits: 2, of: 2 });
+    assert!(!report.targets()[7].0);
 }

@@ -14,7 +14,7 @@ use meetsync::store::Snapshot;
 use meetsync_cli::Config;
 
 use super::layout::{self, SECOND_FOLDER};
-use super::template::Template;
+use super::template::{Template, share_finished_files};
 use crate::catalog::{CHARTER, Catalog, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Program, Sandbox};
 use crate::script::{Kind, Script};
@@ -32,6 +32,8 @@ pub struct Base {
     pub snapshot: PathBuf,
     /// The second folder of the device that took it, if nodes are to share that too.
     pub second_folder: Option<PathBuf>,
+    /// For nodes of an earlier release, whose stores the lab's own library cannot make.
+    pub template: Option<Template>,
 }
 
 /// In ascending order.
@@ -39,7 +41,12 @@ pub struct Bases(Vec<Base>);
 
 impl Bases {
     pub fn only_the_world(script: &Script, snapshot: &Path) -> Self {
-        Self(vec![Base { facts: script.world.end, snapshot: snapshot.into(), second_folder: None }])
+        Self(vec![Base {
+            facts: script.world.end,
+            snapshot: snapshot.into(),
+            second_folder: None,
+            template: None,
+        }])
     }
 
     /// The largest for a node that is to start with all facts before `reach`.
@@ -122,10 +129,15 @@ impl<'a> Source<'a> {
             if std::mem::replace(&mut held, facts) < facts || !kind.is_whole() {
                 snapshot = folder.join("snapshot");
                 self.daemon.client().snapshot(&snapshot)?;
+                share_finished_files(&snapshot, bases.last().map_or(world, |base: &Base| &base.snapshot))?;
             }
-            bases.push(Base { facts, snapshot, second_folder: Some(second_folder) });
+            bases.push(Base { facts, snapshot, second_folder: Some(second_folder), template: None });
         }
-        self.remove().map(|()| Bases(bases))
+        self.remove()?;
+        for base in bases.iter_mut().filter(|_| kind == Kind::Earlier) {
+            base.template = Some(self.template(&base.snapshot)?);
+        }
+        Ok(Bases(bases))
     }
 
     fn create_folder(&self) -> Result<()> {

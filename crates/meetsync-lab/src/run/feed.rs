@@ -57,7 +57,7 @@ impl Node<'_> {
             catalog[fact].revoked_key().is_some_and(|key| !script.verdicts(held).is_revoked(key))
         };
         let revocations = script.revocations_known_from(&(&new - &*not_in_force)).into_iter().filter(is_news);
-        self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
+        self.notes.lock().learnt.extend(revocations.chain(script.removals_in(&new)).map(|fact| (fact, at)));
         *held |= new;
         *cursor = page.next.max(*cursor);
         shown

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use meetsync::fact::SecretKey;
@@ -11,7 +12,7 @@ use meetsync::{Device, Platform};
 use meetsync_cli::folder::CONFIG;
 use meetsync_cli::{Config, Credentials, DeviceFolder};
 
-use super::template::{Template, note_a_recent_scrub};
+use super::template::{Template, note_last_scrub};
 use crate::processes::Daemon;
 
 pub const SECOND_FOLDER: &str = "store.revocations";
@@ -34,9 +35,13 @@ pub fn for_any_release(
 
 /// For a node that runs this release from now on. Many nodes share one disk, and a ballast takes 96 MiB of it.
 pub fn without_ballast(daemon: &Daemon) -> Result<()> {
-    let mut file = File::options().append(true).open(daemon.folder.path().join(CONFIG))?;
-    writeln!(file, "disk_ballast_bytes = 0")?;
-    Ok(file.sync_all()?)
+    const SETTING: &str = "disk_ballast_bytes = 0\n";
+    let path = daemon.folder.path().join(CONFIG);
+    if !fs::read_to_string(&path)?.contains(SETTING) {
+        let mut file = File::options().append(true).open(path)?;
+        file.write_all(SETTING.as_bytes()).and_then(|()| file.sync_all())?;
+    }
+    Ok(())
 }
 
 /// As a user would, with the node's own program.
@@ -51,7 +56,7 @@ pub fn declare_current(daemon: &Daemon) -> Result<()> {
 /// Gives a node that has no store yet that of `template`, as if it had been running on it.
 pub fn from_template(daemon: &Daemon, template: &Template) -> Result<()> {
     template.share_with(daemon.folder.path())?;
-    note_a_recent_scrub(daemon.folder.path())?;
+    note_last_scrub(daemon.folder.path(), Duration::ZERO)?;
     declare_current(daemon)
 }
 
@@ -79,6 +84,20 @@ pub fn sharing(
     hollow_homes(&folder, &name, second_folder.join(&name).metadata()?.len())?;
     second_disk.sync_names()?;
     Ok(folder.write_config(config)?)
+}
+
+/// As [`sharing`], for a node of an earlier release.
+pub fn sharing_a_template(
+    daemon: &Daemon,
+    secret: &SecretKey,
+    credentials: &Credentials,
+    config: &Config,
+    template: &Template,
+) -> Result<()> {
+    for_any_release(daemon, secret, credentials, config)?;
+    from_template(daemon, template)?;
+    let name = home_name(credentials);
+    hollow_homes(&daemon.folder, &name, daemon.folder.store().join(&name).metadata()?.len())
 }
 
 /// For a device that has just joined. The room of its home is a hole too.

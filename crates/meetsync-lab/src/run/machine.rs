@@ -173,12 +173,9 @@ impl<'a> Machine<'a> {
             record.flood_bytes.extend(notes.flood_bytes);
             record.answers_checked += notes.answers_checked;
             record.learnt.extend(notes.learnt.into_iter().filter_map(|(fact, at)| {
-                Some(Learnt {
-                    node: node.name().into(),
-                    line: *self.script.revocations.get(&fact)?,
-                    key: self.script.catalog.keys.name(self.script.catalog[fact].revoked_key()?).into(),
-                    at_ms: self.ms_at(at),
-                })
+                let (line, key) = self.script.news(fact)?;
+                let key = self.script.catalog.keys.name(key).into();
+                Some(Learnt { node: node.name().into(), line, key, at_ms: self.ms_at(at) })
             }));
         }
     }

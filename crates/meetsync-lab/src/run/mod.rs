@@ -1,7 +1,7 @@
 //! Plays a scenario on real nodes, and has the [judge](crate::judge) look at all that they do.
 //!
-//! A run has one machine or many, with no master. Each makes the world and signs the scenario's facts for itself,
-//! starts its share of the nodes, and writes a [history]. Only the start of a step is decided in two
+//! A run has one machine or many, with no master. Each makes the world and signs the scenario's facts, unless
+//! that was [done once for all](prepare), starts its share of the nodes, and writes a [history]. Only the start of a step is decided in two
 //! ways: `in_order` waits for earlier steps to end, which needs one machine, and `by_clock` follows a
 //! [`Timetable`], so that no machine ever waits for another.
 
@@ -19,6 +19,7 @@ pub(crate) mod layout;
 mod machine;
 mod meet;
 mod node;
+mod prepared;
 mod provisioning;
 mod questions;
 mod remote;
@@ -48,6 +49,7 @@ pub use hosts::Hosts;
 use journal::{Entry, Journal};
 use machine::Machine;
 use node::Node;
+pub use prepared::{Excerpt, prepare};
 
 /// More than a small machine has cores, since a start after a power cut mostly waits for the disk.
 const STARTS_AT_ONCE: usize = 16;
@@ -72,7 +74,7 @@ pub type Observer<'a> = &'a mut (dyn FnMut(&Record) + Send);
 /// violations; an error is the lab's own, or the scenario's.
 pub fn run(scenario: &Scenario, options: &Options, observer: Observer) -> Result<Report> {
     forget_earlier_run(options)?;
-    let part = Part::load(scenario, options, None)?;
+    let part = Part::load(scenario, None, options, None)?;
     part.play(None, observer)?;
     let mut history = MachineHistory::read(&options.out)?;
     // It was written as events ended, so that an interrupted run leaves what it saw.
@@ -113,7 +115,8 @@ pub struct Part<'a> {
 
 impl<'a> Part<'a> {
     /// A part that outlives the lab: it takes up what an earlier start left in the cache and in `options.out`.
-    pub fn resumable(scenario: &Scenario, options: &'a Options) -> Result<Self> {
+    /// If `scenario` is only this machine's part of one, `excerpt` has what was worked out from the whole.
+    pub fn resumable(scenario: &Scenario, excerpt: Option<Excerpt>, options: &'a Options) -> Result<Self> {
         let Options { out, hosts, cache, .. } = options;
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
         let (index, machines, out) = (hosts.index, hosts.addresses.len(), out.canonicalize()?);
@@ -124,20 +127,31 @@ impl<'a> Part<'a> {
             fs::remove_dir_all(folder.join("devices")).ok();
             forget_earlier_run(options)?;
         }
-        Self::load(scenario, options, Some(folder))
+        Self::load(scenario, excerpt, options, Some(folder))
     }
 
-    fn load(scenario: &Scenario, options: &'a Options, kept_in: Option<PathBuf>) -> Result<Self> {
+    fn load(
+        scenario: &Scenario,
+        excerpt: Option<Excerpt>,
+        options: &'a Options,
+        kept_in: Option<PathBuf>,
+    ) -> Result<Self> {
         let Options { out, speed, hosts, program, cache, .. } = options;
         // A mistake in the scenario should show before the minutes that a new world takes.
         let config = scenario.header.config(speed.factor)?;
         let mut script = Script::outline(scenario, speed.of_steps())?;
-        let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
+        let (timetable, signed) = match excerpt {
+            Some(Excerpt { timetable, signed }) => (Some(timetable), Some(signed)),
+            None => (
+                Timetable::of(&script, hosts.addresses.len(), *speed)?,
+                kept_in.as_ref().map(|folder| folder.join("facts")),
+            ),
+        };
         ensure!(
             options.earlier.is_some() || script.nodes.iter().all(|&key| script.kind_of(key) != Kind::Earlier),
             "some nodes begin on an earlier release; play this with `fleet`, and name that program with --earlier-meetsync"
         );
-        let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
+        let snapshot = script.sign(cache, signed.as_deref())?;
         let sandbox = match &kept_in {
             Some(folder) => Sandbox::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
             None => Sandbox::new(program.clone(), cache, out.join("logs"))?,

@@ -41,6 +41,7 @@ pub struct Glance {
     /// Whether it has had a meeting since its start that was long enough for it to answer.
     pub has_met: bool,
     pub is_refusing: bool,
+    pub is_upgraded: bool,
     pub is_upgrading: bool,
 }
 
@@ -58,7 +59,6 @@ pub struct State {
     pub deferred: FactSet,
     /// The named facts whose effect the lab has asked it about.
     pub probed: FactSet,
-    pub is_upgraded: bool,
 }
 
 /// What a node's disk is known to hold. It is backed up, restored and wiped with the disk.
@@ -89,7 +89,7 @@ impl Disk {
 #[derive(Default)]
 pub struct Notes {
     pub violations: Vec<String>,
-    /// The revocations of `revoke` events whose keys it came to hold revoked.
+    /// The revocations of `revoke` events whose keys it came to hold revoked, and the removals that it came to hold.
     pub learnt: Vec<(FactRef, Instant)>,
     pub flood_bytes: Vec<FloodBytes>,
     pub answers_checked: u64,
@@ -114,7 +114,6 @@ impl<'a> Node<'a> {
             deliveries: 0,
             deferred: FactSet::new(),
             probed: FactSet::new(),
-            is_upgraded: false,
         });
         let (is_killed_midway, notes, glance) = Default::default();
         Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, glance }
@@ -177,8 +176,7 @@ impl<'a> Node<'a> {
         state.disk = self.provisioned(past.origin);
         state.disk.held |= &past.held;
         if past.upgrade.is_some() {
-            self.daemon.upgrade();
-            state.is_upgraded = true;
+            self.upgrade()?;
         }
         for step in &self.script.steps {
             if let Action::Flood { facts, to } = &step.action
@@ -188,7 +186,7 @@ impl<'a> Node<'a> {
             }
         }
         // The crash may have come before the history could tell of these.
-        let known = self.script.revocations_known_from(&state.disk.held);
+        let known = self.script.news_known_from(&state.disk.held);
         self.start(state)?;
         if let Some(joining) = &past.joining {
             self.resume_joining(&mut state.disk, joining);
@@ -214,7 +212,7 @@ impl<'a> Node<'a> {
         (state.disk.held, state.disk.cursor) = (at_first.held, at_first.cursor);
         state.disk.owed |= &before.held;
         let is_relearnt = self.read_feed(state);
-        let known = self.script.revocations_known_from(&before.held);
+        let known = self.script.news_known_from(&before.held);
         self.notes.lock().learnt.retain(|(fact, _)| !known.contains(fact));
         if !is_relearnt {
             state.disk = before;

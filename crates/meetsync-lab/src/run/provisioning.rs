@@ -1,6 +1,7 @@
 //! Giving a machine's nodes their folders, and their first start.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
@@ -8,10 +9,13 @@ use meetsync_cli::{Config, DeviceFolder};
 
 use super::bases::{Base, Bases, Source, reach};
 use super::node::Node;
+use super::template::note_last_scrub;
 use super::{Part, layout};
 use crate::catalog::{CHARTER, FactRef};
 use crate::script::{Kind, Shares};
 use crate::world::credentials;
+
+const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 
 impl Part<'_> {
     /// Leaves each of `nodes` running, with the world and as much of its share as a snapshot can give it.
@@ -56,7 +60,12 @@ impl Part<'_> {
     }
 
     /// It has its own chain, if that is in the world.
-    fn lay_out(&self, node: &Node, place: u16, Base { snapshot, second_folder, .. }: &Base) -> Result<()> {
+    fn lay_out(
+        &self,
+        node: &Node,
+        place: u16,
+        Base { snapshot, second_folder, template, .. }: &Base,
+    ) -> Result<()> {
         let (catalog, path) = (&self.script.catalog, node.daemon.folder.path());
         let kind = self.script.kind(node.number);
         let config =
@@ -67,17 +76,26 @@ impl Part<'_> {
         if kind == Kind::New {
             return layout::joined(path, secret, credentials, config);
         }
-        if kind == Kind::Earlier {
-            layout::for_any_release(&node.daemon, secret, credentials, config)?;
-            layout::provision(&node.daemon, snapshot)?;
-            return layout::declare_current(&node.daemon);
+        match (template, second_folder) {
+            (Some(template), _) => {
+                layout::sharing_a_template(&node.daemon, secret, credentials, config, template)?
+            }
+            (None, Some(second_folder)) => {
+                layout::sharing(path, secret, credentials, config, snapshot, second_folder)?
+            }
+            (None, None) => {
+                let folder = DeviceFolder::create(path, secret, credentials, config, Some(snapshot))?;
+                if !self.options.after_boot {
+                    folder.declared_current(config)?;
+                }
+            }
         }
-        if let Some(second_folder) = second_folder {
-            return layout::sharing(path, secret, credentials, config, snapshot, second_folder);
-        }
-        let folder = DeviceFolder::create(path, secret, credentials, config, Some(snapshot))?;
-        if !self.options.after_boot {
-            folder.declared_current(config)?;
+        if self.timetable.is_some() {
+            // The last scrubs of a fleet that has been running lie evenly over the past hour.
+            note_last_scrub(
+                path,
+                SCRUB_EVERY.mul_f64(f64::from(catalog.keys.public(node.key).0[1]) / 256.0),
+            )?;
         }
         Ok(())
     }

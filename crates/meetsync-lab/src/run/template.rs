@@ -7,7 +7,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 
@@ -40,11 +40,10 @@ impl Template {
                 for (name, path) in files(&daemon.folder.path().join(part))? {
                     if name.starts_with(BALLAST) {
                         fs::remove_file(path)?;
-                    } else if is_any(&name, &FINISHED) && snapshot.join(&name).exists() {
-                        fs::remove_file(&path).and_then(|()| fs::hard_link(snapshot.join(name), path))?;
                     }
                 }
             }
+            share_finished_files(&daemon.folder.store(), snapshot)?;
             fs::rename(daemon.folder.path(), &folder)?;
         }
         Ok(Self(folder))
@@ -74,10 +73,24 @@ impl Template {
     }
 }
 
-/// Notes in a device's `folder` that it has just scrubbed, as a device that has been running has. Otherwise it would
-/// read a part of its store between 10 and 266 seconds after its start.
-pub fn note_a_recent_scrub(folder: &Path) -> Result<()> {
-    let (cursor, date) = (0_u64, UNIX_EPOCH.elapsed()?.as_secs());
+/// Replaces the copies in `folder` of the files of an `earlier` snapshot of the same store by hard links.
+pub fn share_finished_files(folder: &Path, earlier: &Path) -> Result<()> {
+    for (name, copy) in files(folder)? {
+        let original = earlier.join(&name);
+        if is_any(&name, &FINISHED)
+            && original.exists()
+            && original.metadata()?.len() == copy.metadata()?.len()
+        {
+            fs::remove_file(&copy).and_then(|()| fs::hard_link(original, copy))?;
+        }
+    }
+    Ok(())
+}
+
+/// Notes in a device's `folder` that it scrubbed so long `ago`, as a device that has been running has. With no such
+/// note it would read a part of its store between 10 and 266 seconds after its start.
+pub fn note_last_scrub(folder: &Path, ago: Duration) -> Result<()> {
+    let (cursor, date) = (0_u64, UNIX_EPOCH.elapsed()?.saturating_sub(ago).as_secs());
     let mut note = postcard::to_stdvec(&(cursor, date))?;
     // A store's checksum begins with the place in the file.
     note.extend(crc32fast::hash(&[&0_u64.to_le_bytes(), &note[..]].concat()).to_le_bytes());

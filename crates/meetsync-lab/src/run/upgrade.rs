@@ -3,20 +3,30 @@
 use anyhow::Result;
 
 use super::journal::{Entry, Past, Upgrade};
+use super::layout;
 use super::machine::Machine;
 use super::node::{Node, State};
 use crate::history::MachineEvent;
 
+impl Node<'_> {
+    /// Leaves it down, with this release's program and settings.
+    pub fn upgrade(&self) -> Result<()> {
+        self.daemon.upgrade();
+        self.glance.lock().is_upgraded = true;
+        layout::without_ballast(&self.daemon)
+    }
+}
+
 impl Machine<'_> {
     /// A machine that rejoins plays this again, which then does nothing.
     pub fn upgrade(&self, node: &Node, state: &mut State) -> Result<()> {
-        if std::mem::replace(&mut state.is_upgraded, true) {
+        if node.glance.lock().is_upgraded {
             return Ok(());
         }
         node.read_feed(state);
         // First, since the earlier release may not open the store again.
         node.write_down(Entry::Upgrade { node: node.number, stage: Upgrade::Begun })?;
-        node.daemon.upgrade();
+        node.upgrade()?;
         self.switch_on(node, state)?;
         node.glance.lock().is_upgrading = true;
         Ok(())

@@ -73,6 +73,8 @@ pub struct Roster {
     pub team: u32,
     pub version: i64,
     pub members: Vec<String>,
+    /// The member whom it leaves out. The lab then follows its way through a fleet, as it does a revocation's.
+    pub removes: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,14 +41,20 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        Self::of_lines(numbered(text), format!("{:.16}", blake3::hash(text.as_bytes()).to_hex()))
+    }
+
+    /// From some of the lines, with their numbers, of the scenario that has this `hash`. The header is the first.
+    pub fn of_lines<'a>(
+        mut numbered: impl Iterator<Item = (usize, &'a str)>,
+        hash: String,
+    ) -> Result<Self, ScenarioError> {
         let at = |line, error: serde_json::Error| ScenarioError { line, problem: error.to_string() };
-        let mut numbered = numbered(text);
         let (number, header) = numbered.next().unwrap_or((1, ""));
         let header = serde_json::from_str(header).map_err(|error| at(number, error))?;
         let lines = numbered.map(|(number, text)| {
             serde_json::from_str(text).map(|line| Line { number, ..line }).map_err(|error| at(number, error))
         });
-        let hash = format!("{:.16}", blake3::hash(text.as_bytes()).to_hex());
         Ok(Self { hash, header, lines: lines.collect::<Result<_, _>>()? })
     }
 

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use meetsync::fact::Date;
 use rand::SeedableRng;
 
-use super::{Action, Control, Kind, Meeting, NodeRef, Question, RosterQuestion, Step, TimedKill};
+use super::{Action, Control, Kind, Meeting, NodeRef, Question, Removal, RosterQuestion, Step, TimedKill};
 use crate::catalog::{Catalog, FactRef, KeyRef, ListRef, MAX_FACTS, ScopeRef};
 use crate::link::Shape;
 use crate::scenario::{Churn, Event, Flood, Line, Meet, OneOrMany, Scenario, ScenarioError};
@@ -25,6 +25,7 @@ pub struct Compiled {
     pub steps: Vec<Step>,
     pub floods: Vec<Range<FactRef>>,
     pub revocations: IndexMap<FactRef, usize>,
+    pub removals: IndexMap<FactRef, Removal>,
 }
 
 pub struct Compiler<'a> {

@@ -46,6 +46,8 @@ pub struct Script {
     pub revocations: IndexMap<FactRef, usize>,
     /// The same, and their notices.
     pub revoke_events: FactSet,
+    /// The rosters that remove a member.
+    pub removals: IndexMap<FactRef, Removal>,
     /// The facts that signing events sign, without their notices.
     pub named_facts: FactSet,
     /// The subtree of each key that a `revoke` event names.
@@ -55,6 +57,14 @@ pub struct Script {
     kept: HashMap<ScopeRef, FactSet>,
     /// Once the facts are signed.
     spool: Option<Spool>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Removal {
+    /// Of its `roster` event.
+    pub line: usize,
+    pub key: KeyRef,
+    pub team: ScopeRef,
 }
 
 /// An event, with the kills that come during it.
@@ -136,7 +146,7 @@ impl Script {
     /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
     pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
         let (world, mut catalog, filler) = World::plan(scenario.header.world)?;
-        let Compiled { nodes, kinds, steps, floods, revocations } =
+        let Compiled { nodes, kinds, steps, floods, revocations, removals } =
             compile::compile(scenario, speed, &world, &mut catalog, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
@@ -160,6 +170,7 @@ impl Script {
             flooders,
             revocations,
             revoke_events,
+            removals,
             revocable,
             named_facts,
             spool: None,
@@ -204,6 +215,27 @@ impl Script {
         let counts =
             |fact: &FactRef| self.revocations.contains_key(fact) && !catalog.invalid().contains(*fact);
         keys.unique().flat_map(|key| catalog.revocations(key)).filter(counts).collect()
+    }
+
+    pub fn removals_in<'a>(&'a self, facts: &'a FactSet) -> impl Iterator<Item = FactRef> {
+        self.removals.keys().copied().filter(|&fact| facts.contains(fact))
+    }
+
+    /// The revocations and removals that a node with `facts` has learnt.
+    pub fn news_known_from(&self, facts: &FactSet) -> Vec<FactRef> {
+        self.revocations_known_from(facts).into_iter().chain(self.removals_in(facts)).collect()
+    }
+
+    /// The line that signed a revocation or a removal, and the key that it is about.
+    pub fn news(&self, fact: FactRef) -> Option<(usize, KeyRef)> {
+        let revocation = || self.revocations.get(&fact).copied().zip(self.catalog[fact].revoked_key());
+        self.removals.get(&fact).map(|removal| (removal.line, removal.key)).or_else(revocation)
+    }
+
+    /// Whether a flooder's scope holds `team`.
+    pub fn is_flooded(&self, team: ScopeRef) -> bool {
+        let mut flooded = self.flooders.iter().filter_map(|flooder| self.team_of(flooder.key));
+        flooded.any(|scope| self.catalog.holds(scope, team))
     }
 
     pub fn name(&self, node: NodeRef) -> &str {

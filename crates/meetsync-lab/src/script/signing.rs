@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::compile::{Compiler, Problem};
-use super::{Action, NodeRef};
+use super::{Action, NodeRef, Removal};
 use crate::catalog::{CHARTER, EnrollmentTerms, Entry, FactRef, FactSet, KeyRef, Revoking, Says, ScopeRef};
 use crate::scenario::{Churn, Enroll, Revoke, Roster, Signing};
 use crate::world::{self, DAY_S, Member, SECONDS_PER_FACT};
@@ -60,7 +60,15 @@ impl Compiler<'_> {
     pub(super) fn roster(&mut self, event: &Roster) -> Result<Action, Problem> {
         let author = self.author(&event.signing)?;
         let version = self.world.base_version(event.team).saturating_add_signed(event.version);
-        let says = Says::Roster { team: self.team(event.team), version, members: self.list(&event.members) };
+        let team = self.team(event.team);
+        if let Some(name) = &event.removes {
+            if event.members.contains(name) {
+                return Err(format!("a roster that `removes` {name} cannot list it"));
+            }
+            let removal = Removal { line: self.line, key: self.catalog.keys.named(name), team };
+            self.out.removals.insert(self.catalog.end(), removal);
+        }
+        let says = Says::Roster { team, version, members: self.list(&event.members) };
         self.sign(&event.signing, |date| author.signs(date, says))
     }
 

@@ -50,7 +50,7 @@ fn options(folder: &TempDir) -> Options {
 fn violations(mislead: impl FnOnce(&Case)) -> String {
     let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
     let options = options(&folder);
-    let (part, observer) = (Part::load(&scenario, &options, None).unwrap(), &mut |_: &Record| {});
+    let (part, observer) = (Part::load(&scenario, None, &options, None).unwrap(), &mut |_: &Record| {});
     let machine = &part.start_nodes(0, observer).unwrap();
     let [revocation, forgery] = machine.script.named_facts.iter().collect_array().unwrap();
     let case = Case { machine, node: &machine.nodes[&0], revocation, forgery, out: folder.path() };

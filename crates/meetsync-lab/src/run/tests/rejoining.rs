@@ -30,9 +30,9 @@ fn brief(machine: &Machine) {
 fn after_rejoining(before: impl FnOnce(&Machine)) -> (CatchUp, u64, String) {
     let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
     let options = Options { speed: Playback { factor: 1.0, max_rate: Some(1.0) }, ..options(&folder) };
-    before(&Part::resumable(&scenario, &options).unwrap().start_nodes(0, &mut |_| {}).unwrap());
+    before(&Part::resumable(&scenario, None, &options).unwrap().start_nodes(0, &mut |_| {}).unwrap());
 
-    let (part, observer) = (Part::resumable(&scenario, &options).unwrap(), &mut |_: &Record| {});
+    let (part, observer) = (Part::resumable(&scenario, None, &options).unwrap(), &mut |_: &Record| {});
     let machine = part.start_nodes(0, observer).unwrap();
     play(&machine, REVOKE);
     // So that only the answers of `d1` are counted.

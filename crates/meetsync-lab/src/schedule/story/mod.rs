@@ -49,6 +49,9 @@ pub struct Story {
     /// How many devices are stolen, besides the flooders
     #[arg(long, default_value_t = 40)]
     pub thefts: u32,
+    /// How many teams lose a member, by a new roster
+    #[arg(long, default_value_t = 20)]
+    pub removals: u32,
     /// The most days of facts that a device which was off has missed. All others are handed those before the start
     #[arg(long, default_value_t = 3.0)]
     pub days_behind: f64,
@@ -127,6 +130,7 @@ impl Story {
         events.extend(absences.kills_and_starts(self.at(1.0)));
         // Drawn last, so that the rest of the story is the same with them and without.
         events.extend(self.variety.upgrades(devices, self.during(SURGE), &absences, random));
+        events.extend(self.removals(devices, contacts, random));
         events.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         let world = WorldSpec {
@@ -180,6 +184,30 @@ impl Story {
             Ok((at_s, json!({"do": "revoke", "by": name(admin), "key": name(key), "to": name(admin)})))
         };
         (0..count).map(theft).collect()
+    }
+
+    /// Each is signed by an admin who is about to meet someone. The first three teams have other parts to play, and no
+    /// team has two, so a small fleet has fewer. A team with a removal signs no everyday facts, so at most one in four does.
+    fn removals(&self, devices: u32, contacts: &[Contact], random: &mut Random) -> Vec<Event> {
+        let (during, count) = (self.during(THEFTS_DURING), self.removals.min(self.teams / 4));
+        let mut admins = HashSet::new();
+        let removal = |number| {
+            let at_s = during.start + (during.end - during.start) * f64::from(number) / f64::from(count);
+            let mut soon =
+                contacts.iter().skip_while(|contact| contact.at_s < at_s).flat_map(|contact| contact.sides);
+            let is_admin = |device| device % TEAM_SIZE == 0 && (3 * TEAM_SIZE..devices).contains(&device);
+            let admin = soon.find(|&device| is_admin(device) && admins.insert(device))?;
+            let removed = admin + random.random_range(1..TEAM_SIZE);
+            let members =
+                (admin..admin + TEAM_SIZE).filter(|&member| member != removed).map(name).collect_vec();
+            let (by, team) = (name(admin), admin / TEAM_SIZE);
+            let roster = json!({
+                "do": "roster", "by": by, "team": team, "version": 1, "members": members,
+                "removes": name(removed), "to": by,
+            });
+            Some((at_s, roster))
+        };
+        (0..count).filter_map(removal).collect()
     }
 
     /// Two stolen admins have each left a flood with a driver. The busiest team's is spread over many new admins, and
