@@ -18,6 +18,9 @@ const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
 const FIRST_IF_OVERDUE: Duration = Duration::from_secs(10);
 const OVERDUE_SECONDS: Date = 24 * 60 * 60;
 const EVERY: Duration = Duration::from_secs(60 * 60);
+/// One start in so many does not believe that the last part was recent. The clock may stand still or keep jumping
+/// back, and a device that never stays up for an hour would then read no part at all.
+const STARTS_PER_DOUBT: u64 = 16;
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 const PARTS: u64 = 24;
 const LEAST_RECORDS: u64 = 4096;
@@ -69,12 +72,17 @@ impl Device {
         if let Some(started_at) = plan.started_at.take() {
             let joined = self.0.identity.chain.last().unwrap_or(self.charter()).date();
             let is_old = |date| self.clock().date().abs_diff(date) >= OVERDUE_SECONDS;
-            if is_old(joined)
-                && self.store().read_note::<(u64, Date)>(NOTE).is_none_or(|(_, last)| is_old(last))
+            let last = self.store().read_note::<(u64, Date)>(NOTE).map(|(_, last)| last);
+            // Drawn at each start, so that some short run gets to it.
+            let lot = self.store().random_number();
+            if is_old(joined) && last.is_none_or(is_old) {
+                plan.due_at = started_at + FIRST_IF_OVERDUE + Duration::from_secs(lot % 256);
+            } else if let Some(age) = last.and_then(|last| self.clock().date().checked_sub(last))
+                && !lot.is_multiple_of(STARTS_PER_DOUBT)
             {
-                // Drawn at each start, so that some short run gets to it.
-                let delay = Duration::from_secs(self.store().random_number() % 256);
-                plan.due_at = started_at + FIRST_IF_OVERDUE + delay;
+                // A restart does not bring the next part forward, so devices that start together keep their hours apart.
+                let rest_of_the_hour = EVERY.saturating_sub(Duration::from_secs(age.into()));
+                plan.due_at = plan.due_at.max(started_at + rest_of_the_hour);
             }
         }
         plan

@@ -161,3 +161,52 @@ fn damage_that_was_found_on_a_full_disk_outlasts_a_restart() {
     assert!(matches!(tablet.device.fact(&facts[100].id()), Err(Error::Disk(DiskError::Damaged(_)))));
     assert!(tablet.restart().device.status().is_err(), "it has forgotten");
 }
+
+/// Its date stands still.
+struct Dated(Arc<dyn Clock>, u32);
+
+impl Clock for Dated {
+    fn uptime(&self) -> Duration {
+        self.0.uptime()
+    }
+
+    fn date(&self) -> u32 {
+        self.1
+    }
+}
+
+/// Of 200 starts at which the last part is `age_s` old by the clock, how many read the next within each of `minutes`.
+fn starts_that_scrub_within<const N: usize>(age_s: i32, minutes: [u32; N]) -> [usize; N] {
+    const SCRUBBED: u32 = 1_800_000_000;
+    let net = Network::new();
+    // A log that is read in one part leaves no note.
+    let Tablet { store, owner, device, .. } = depot(&net, &net.filler(6000));
+    drop(device);
+    let start = |date| {
+        let clock = Arc::new(Dated(net.platform().clock, date));
+        let platform = Platform { disk: Arc::new(store.clone()), clock, ..net.platform() };
+        let device = Device::open(platform, owner.identity(), settings()).unwrap();
+        maintain(&device);
+        device
+    };
+    let device = start(SCRUBBED);
+    net.clock.advance(HOUR);
+    maintain(&device);
+    drop(device);
+    let waits: Vec<_> =
+        (0..200).map(|_| start(SCRUBBED.saturating_add_signed(age_s)).next_check_in()).collect();
+    minutes.map(|minutes| waits.iter().filter(|&&wait| wait <= HOUR / 60 * minutes).count())
+}
+
+#[test]
+fn most_restarts_keep_the_hour_between_two_parts() {
+    let [soon, early, on_the_hour] = starts_that_scrub_within(20 * 60, [10, 39, 40]);
+    assert!(soon < 50 && early == soon, "{soon} and {early} starts brought it forward");
+    assert_eq!(on_the_hour, 200);
+}
+
+#[test]
+fn a_clock_that_stands_still_or_goes_back_does_not_put_it_off_for_ever() {
+    assert!(starts_that_scrub_within(0, [10]) > [0]);
+    assert_eq!(starts_that_scrub_within(-600, [10]), [200]);
+}
