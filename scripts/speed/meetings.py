@@ -39,9 +39,9 @@ ROUNDS = [
         "cost-30": Row("cost-30", 4, (60, 1), (40, 1), cost(30)),
     },
     {
-        "thieves": Row("thieves", 8, (300, 5), (45, 3)),
-        "keys-25-thieves": Row("keys-25-thieves", 8, (300, 5), (45, 3)),
-        "keys-200-thieves": Row("keys-200-thieves", 10, (300, 6), (30, 3)),
+        "thieves": Row("thieves", 7, (300, 5), (45, 3)),
+        "keys-25-thieves": Row("keys-25-thieves", 7, (300, 5), (45, 3)),
+        "keys-200-thieves": Row("keys-200-thieves", 12, (300, 8), (30, 3)),
         "keys-200": Row("keys-200", 6, (300, 4), (40, 2)),
     },
     {
