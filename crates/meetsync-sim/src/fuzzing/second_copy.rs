@@ -33,7 +33,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     open(FIXTURE.store.clone(), &copy);
     assert!(revoked(&open(Image::new(), &copy)).contains(&true), "the fuzzer would never see a revocation");
     let revocations = FIXTURE.held.iter().filter(|fact| fact.revoked_key().is_some());
-    copy.image().into_values().chain([file::encode(revocations)]).collect()
+    // The gap's marker is an empty file, which has no byte to change.
+    let files = copy.image().into_values().filter(|bytes| !bytes.is_empty());
+    files.chain([file::encode(revocations)]).collect()
 }
 
 pub fn open(store: Image, copy: &FaultyDisk) -> Device {
