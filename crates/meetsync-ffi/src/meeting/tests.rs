@@ -60,7 +60,13 @@ fn small_packets_share_commits() {
 
 #[test]
 fn finishing_from_another_thread_ends_the_wait() {
+    const ANNOUNCEMENT_FRAME_BYTES: usize = 894;
     let meeting = Meeting::new(pair(1).1.meet(Side::Listener).unwrap(), 185, None);
+    // A listener announces at once, and then has nothing to say until it hears from the peer.
+    let mut announced = 0;
+    while announced < ANNOUNCEMENT_FRAME_BYTES {
+        announced += meeting.next_packet().unwrap().len();
+    }
     thread::scope(|scope| {
         scope.spawn(|| assert_eq!(meeting.next_packet(), None));
         assert_eq!(meeting.finish().reason.as_deref(), Some("this side ended it"));
