@@ -24,3 +24,10 @@ A backlog from one peer alone was the first form of bulk work. The device now al
 - The number of thieves grows during a pair's meetings, so the median is that of about five thieves, and the slowest 1% that of many.
 - The two worlds hold the same facts, but 077a285c's index has five tables and format 16's has four, since each was written by its own program.
 - Pairs share one disk.
+
+## A cost that the new rows found
+
+The rows of 200 keys are far dearer than we planned for: at 077a285c and at 200166c0, each device spends about 2 s of CPU for each batch of 200 revocations, with the checks' questions. The median was 9.8 round trips at 077a285c, on a very busy machine.
+An earlier measurement had 4.6, but revoked only plain devices of quiet teams. These rows also revoke admins, and draw busy teams more often.
+One profile of five seconds had `orphans::offer::choose`, `in_fair_order` and their hashing at the top. So we guess that the revocations below a revoked key become orphans, and that the offer is chosen anew from all of them after each change. That guess was not tested.
+The rows keep this data, since it is what a stolen crate looks like, and have a round of their own.

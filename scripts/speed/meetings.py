@@ -39,10 +39,12 @@ ROUNDS = [
         "cost-30": Row("cost-30", 4, (60, 1), (40, 1), cost(30)),
     },
     {
-        "thieves": Row("thieves", 7, (300, 5), (45, 3)),
-        "keys-25-thieves": Row("keys-25-thieves", 7, (300, 5), (45, 3)),
-        "keys-200-thieves": Row("keys-200-thieves", 12, (300, 8), (30, 3)),
-        "keys-200": Row("keys-200", 6, (300, 4), (40, 2)),
+        "thieves": Row("thieves", 16, (300, 6), (45, 3)),
+        "keys-25-thieves": Row("keys-25-thieves", 16, (300, 6), (45, 3)),
+    },
+    {
+        "keys-200-thieves": Row("keys-200-thieves", 16, (300, 8), (15, 3)),
+        "keys-200": Row("keys-200", 16, (300, 8), (14, 2)),
     },
     {
         "busy": Row("busy", 12, (300, 3), (50, 1)),
