@@ -23,6 +23,8 @@ class Row:
     # For each figure that has a target, the lab's name and ours. Revocations are judged by their slowest 1%.
     figures: dict[str, str] | None = None
     fsync_ms: int = 0
+    # A line for the devices' config.toml.
+    setting: str | None = None
 
 
 def cost(facts: int) -> dict[str, str]:
@@ -52,7 +54,11 @@ ROUNDS = [
         "airtime": Row("airtime", 8, (16, 1), (8, 1), {"thief's share, %": "airtime.percent"}),
     },
     # Only on request.
-    {"thieves-inside": Row("thieves-inside", 8, (300, 5), (30, 3))},
+    {
+        "thieves-inside": Row("thieves-inside", 8, (300, 5), (30, 3)),
+        "keys-25-long-flight": Row("keys-25", 8, (300, 4), (60, 2), setting="long_first_flight = true"),
+        "keys-200-long-flight": Row("keys-200", 6, (300, 4), (40, 2), setting="long_first_flight = true"),
+    },
 ]
 ROWS = {name: row for rows in ROUNDS for name, row in rows.items()}
 USUAL = [name for rows in ROUNDS[:-1] for name in rows]
@@ -96,7 +102,8 @@ class Setting:
             # Each pair's busy device has two cores to itself.
             pairs = max(1, min(pairs, len(stage.cores) // 4))
         flash = ["--fsync-ms", row.fsync_ms] if row.fsync_ms else []
-        figures = self.bench(stage, row.name, "--meetings", self.meetings or meetings, "--pairs", pairs, *flash)
+        more = [*flash, *(["--setting", row.setting] if row.setting else [])]
+        figures = self.bench(stage, row.name, "--meetings", self.meetings or meetings, "--pairs", pairs, *more)
         if row.figures:
             yield from ((ours, figures[theirs]) for theirs, ours in row.figures.items())
         else:

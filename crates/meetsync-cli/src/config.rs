@@ -37,6 +37,8 @@ pub struct Config {
     pub news_within: Option<Duration>,
     #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
     pub idle_timeout: Duration,
+    /// [`Settings::long_first_flight`] says why it is off by default.
+    pub long_first_flight: bool,
     /// Empty if there is no such place. [`meetsync::Platform::is_never_restored`] says why that is the default.
     #[serde(deserialize_with = "path_without_tilde")]
     pub never_restored: String,
@@ -82,6 +84,7 @@ impl Default for Config {
             bulletin_every: settings.bulletin_every,
             news_within: settings.news_within,
             idle_timeout: settings.idle_timeout,
+            long_first_flight: settings.long_first_flight,
             never_restored: String::new(),
             keep: Vec::new(),
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
@@ -129,6 +132,7 @@ impl Config {
             bulletin_every: self.bulletin_every,
             news_within: self.news_within,
             idle_timeout: self.idle_timeout,
+            long_first_flight: self.long_first_flight,
             meeting_memory_bytes: defaults
                 .meeting_memory_bytes
                 .max(self.max_meetings.get().saturating_mul(BYTES_PER_MEETING))
@@ -154,7 +158,7 @@ impl Config {
     /// The file, with its comments.
     pub fn to_toml(&self) -> String {
         let Self { listen, max_meetings, max_pending_facts, .. } = self;
-        let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
+        let Self { disk_reserve_bytes, verify_threads, find_peers, long_first_flight, .. } = self;
         let Self { device_allowance_bytes, team_allowance_bytes, region_allowance_bytes, .. } = self;
         let peers = toml::Value::from(self.peers.clone());
         let metered_peers = toml::Value::from(self.metered_peers.clone());
@@ -220,6 +224,10 @@ keep = {keep}
 
 # A meeting in which nothing has moved for this long is given up.
 idle_timeout = "{idle_timeout}"
+
+# Send a burst of revocations half a round trip sooner, to peers that have this set too. An outsider who
+# replays a recorded call can then tell devices apart by how many revocations they have.
+long_first_flight = {long_first_flight}
 
 # The most meetings at once that peers may open, and the most that this device dials.
 # Together they may hold 16 MiB of memory, or 256 KiB for each of this number if that is more, and 8 MiB for new callers.
@@ -292,6 +300,7 @@ mod tests {
             bulletin_every: None,
             news_within: Some(Duration::from_secs(11)),
             idle_timeout: Duration::from_secs(1),
+            long_first_flight: true,
             never_restored: "/var/a\"b".into(),
             keep: vec!["north/team-17".parse().unwrap(), Scope::ALL],
             max_meetings: NonZeroUsize::MIN,

@@ -89,6 +89,11 @@ pub struct Settings {
     /// filled the disk. Without it, that is the reserve and a week's growth: 32 MiB more with `keep`, and 80 MiB more without.
     #[uniffi(default = None)]
     pub disk_ballast_bytes: Option<u64>,
+    /// Sends a burst of revocations half a round trip sooner, to peers that have this set too. An outsider who replays a
+    /// recorded call can then tell devices apart by how many revocations they have.
+    // The library's setting says why it is off by default.
+    #[uniffi(default = None)]
+    pub long_first_flight: Option<bool>,
 }
 
 impl Settings {
@@ -100,6 +105,7 @@ impl Settings {
             bulletin_every: chosen.bulletin_every.or(default.bulletin_every).filter(|every| !every.is_zero()),
             news_within: chosen.news_within,
             idle_timeout: chosen.idle_timeout.unwrap_or(default.idle_timeout),
+            long_first_flight: chosen.long_first_flight.unwrap_or(default.long_first_flight),
             allowances: Allowances {
                 device_bytes: chosen.device_allowance_bytes.unwrap_or(default.allowances.device_bytes),
                 team_bytes: chosen.team_allowance_bytes.unwrap_or(default.allowances.team_bytes),

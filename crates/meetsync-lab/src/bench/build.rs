@@ -19,6 +19,8 @@ pub struct Build {
     template: Template,
     /// Whether it has the lab's own format of store. Earlier releases keep no ballast, and refuse its setting.
     is_current: bool,
+    /// Further lines for its devices' settings.
+    pub settings: Vec<String>,
 }
 
 impl Build {
@@ -30,10 +32,10 @@ impl Build {
             Ok(template) => (template, true),
             Err(_) => (source.template(&source.own_world(&ground.snapshot)?)?, false),
         };
-        Ok(Self { program, template, is_current })
+        Ok(Self { program, template, is_current, settings: Vec::new() })
     }
 
-    /// Gives `daemon` this program, and a folder with the world. Its settings are the defaults, but for the ballast.
+    /// Gives `daemon` this program, and a folder with the world. Its settings are the defaults, but for the ballast and those that were asked for.
     pub fn lay_out(&self, daemon: &Daemon, ground: &Ground, who: Member) -> Result<()> {
         let catalog = &ground.catalog;
         let (secret, credentials) = (catalog.keys.secret(who.key), credentials(catalog, who.enrollment)?);
@@ -41,6 +43,7 @@ impl Build {
         layout::for_any_release(daemon, &secret, &credentials, &config())?;
         if self.is_current {
             layout::without_ballast(daemon)?;
+            self.settings.iter().try_for_each(|line| layout::add_setting(daemon, line))?;
         }
         layout::from_template(daemon, &self.template)?;
         daemon.install(self.program.clone());

@@ -35,11 +35,15 @@ pub fn for_any_release(
 
 /// For a node that runs this release from now on. Many nodes share one disk, and a ballast takes 96 MiB of it.
 pub fn without_ballast(daemon: &Daemon) -> Result<()> {
-    const SETTING: &str = "disk_ballast_bytes = 0\n";
+    add_setting(daemon, "disk_ballast_bytes = 0")
+}
+
+/// Unless the node's settings have that `line` already.
+pub fn add_setting(daemon: &Daemon, line: &str) -> Result<()> {
     let path = daemon.folder.path().join(CONFIG);
-    if !fs::read_to_string(&path)?.contains(SETTING) {
+    if !fs::read_to_string(&path)?.lines().any(|held| held == line) {
         let mut file = File::options().append(true).open(path)?;
-        file.write_all(SETTING.as_bytes()).and_then(|()| file.sync_all())?;
+        writeln!(file, "{line}").and_then(|()| file.sync_all())?;
     }
     Ok(())
 }

@@ -17,6 +17,7 @@ pub struct Host<'a> {
     pub searches: &'a CutSearches,
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
+    pub long_first_flight: bool,
     pub now: Duration,
     /// That of the meeting, for a call that may read the store. The positions that it holds mean nothing in another.
     pub generation: Option<Generation>,

@@ -44,6 +44,9 @@ pub struct Args {
     /// How many pairs meet side by side. For `depot`, how many peers call at once
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=300))]
     pairs: u16,
+    /// A further line for the config.toml of each device of this release
+    #[arg(long, value_name = "LINE")]
+    setting: Vec<String>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -104,7 +107,8 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
     let listener = args.listener.as_ref().map(|path| dialer.other(path)).transpose()?;
     let builds =
         side_by_side([dialer].into_iter().chain(listener), |program| Build::new(program, bench, &ground))?;
-    let builds = [builds[0].clone(), builds[builds.len() - 1].clone()];
+    let mut builds = [builds[0].clone(), builds[builds.len() - 1].clone()];
+    builds.iter_mut().for_each(|build| build.settings.clone_from(&args.setting));
     let (stage, ground) =
         (&Stage { bench, builds, meetings: args.meetings.into(), pairs: args.pairs.into() }, &mut ground);
     let carried = |keys, thieves| Carried { keys, thieves };

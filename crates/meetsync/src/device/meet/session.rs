@@ -95,6 +95,7 @@ impl Device {
             ledger: &inner.ledger,
             link_key: &inner.link_key,
             idle_timeout: inner.settings.idle_timeout,
+            long_first_flight: inner.settings.long_first_flight,
             now: inner.platform.clock.uptime(),
             generation,
             brought: None,

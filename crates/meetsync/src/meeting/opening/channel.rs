@@ -6,7 +6,7 @@
 //!
 //! Anyone can replay the dialer's first message. So until the dialer's echo has arrived (`opening.rs`), the
 //! listener sends only one frame of a fixed size, which reveals nothing. The connection counts as a meeting
-//! only once the dialer has answered that frame.
+//! only once the dialer has answered that frame. The one exception is the long first flight (`flight.rs`).
 
 use std::ops::RangeInclusive;
 
@@ -18,15 +18,15 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
-use super::frames::{ECHO_BYTES, Opening, SEALED_BYTES};
+use super::frames::{ECHO_BYTES, MAX_SEALED_FLIGHT_BYTES, Opening, SEALED_BYTES};
 use super::{crowds, hearsay};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 use crate::meeting::heads;
 use crate::meeting::leftovers::{left_behind, mark_search};
 use crate::meeting::limits::{
-    FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
-    PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
+    FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, FLIGHT_FRAMES, MAX_LIST, MAX_MESSAGE_BYTES,
+    MAX_WAITING_BYTES, PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::called_revoked;
@@ -151,6 +151,7 @@ pub struct Channel {
     salt: [u8; 32],
     opening: Opening,
     has_announced: bool,
+    flights: Flights,
     /// The dialer has sent its echo, or the listener has received it.
     has_echoed: bool,
     is_confirmed: bool,
@@ -161,6 +162,17 @@ pub struct Channel {
     unsent: Vec<u8>,
     /// What did not fit the listener's first frame, still in frames, since a cut link loses all of the last one.
     held_back: Vec<Vec<u8>>,
+}
+
+/// The long first flights of both sides, as the packed revocations of each frame.
+#[derive(Default)]
+struct Flights {
+    is_invited: bool,
+    /// The count in this side's nonce, until it has been compared with the peer's.
+    count: Option<u32>,
+    unsent: Vec<Vec<u8>>,
+    heard: Vec<Vec<u8>>,
+    frames_heard: usize,
 }
 
 enum NoiseState {
@@ -174,6 +186,7 @@ enum NoiseState {
 enum Expected {
     Handshake,
     Announcement,
+    Flight,
     Echo,
     Messages,
 }
@@ -184,7 +197,7 @@ impl Expected {
             Self::Handshake => Some(HANDSHAKE_BYTES),
             Self::Announcement => Some(SEALED_BYTES),
             Self::Echo => Some(ECHO_BYTES),
-            Self::Messages => None,
+            Self::Flight | Self::Messages => None,
         }
     }
 }
@@ -214,6 +227,7 @@ impl Channel {
             salt: [0; 32],
             opening: Opening::new(secret, side, &seed),
             has_announced: false,
+            flights: Flights::default(),
             has_echoed: false,
             is_confirmed: false,
             has_spoken: false,
@@ -291,6 +305,32 @@ impl Channel {
         Announcement::latest_in(&start).map(<[u8]>::to_vec)
     }
 
+    /// Shows this side's `count` of marks in its nonce, and from then on reads a long first flight. It does nothing once
+    /// the announcement has been written.
+    pub fn invite_flight(&mut self, count: u32) {
+        if !self.has_announced {
+            self.opening.invite_flight(count);
+            self.flights = Flights { is_invited: true, count: Some(count), ..Flights::default() };
+        }
+    }
+
+    /// How many marks fewer the peer has, if both sides have invited a flight, and one can still be sent. It says so once.
+    pub fn take_invitation(&mut self) -> Option<usize> {
+        let count = self.flights.count.take_if(|_| self.opening.has_nonce())?;
+        // The listener's handshake may have left before the nonce came.
+        self.opening.peers_shortfall(count).filter(|_| !self.has_spoken)
+    }
+
+    /// The next write sends these. Call it only right after [`Self::take_invitation`].
+    pub fn send_flight(&mut self, frames: Vec<Vec<u8>>) {
+        self.flights.unsent = frames;
+    }
+
+    /// The frames of the peer's flight that have come since the last call.
+    pub fn take_flight(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.flights.heard)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         [&self.ciphertext, &self.plaintext].into_iter().chain(&self.held_back).map(Vec::capacity).sum()
     }
@@ -309,7 +349,8 @@ impl Channel {
         while let Some((len, after)) =
             rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
         {
-            if self.expected().bytes().is_some_and(|expected| usize::from(len) != expected) {
+            let kind = self.kind_of(len.into());
+            if kind.bytes().is_some_and(|expected| usize::from(len) != expected) {
                 return Err(Failure::Protocol("it does not speak meetsync"));
             }
             let Some((frame, after)) = after.split_at_checked(len.into()) else {
@@ -319,7 +360,7 @@ impl Channel {
                 break;
             };
             let before = messages.len();
-            self.read_frame(frame, messages)?;
+            self.read_frame(kind, frame, messages)?;
             decoded_overhead += messages[before..].iter().map(Message::decoded_overhead).sum::<usize>();
             if decoded_overhead > 2 * MAX_WAITING_BYTES {
                 return Err(Failure::TOO_FAST);
@@ -357,6 +398,9 @@ impl Channel {
             let first =
                 if messages.first().is_some_and(is_announcement) { messages.remove(0) } else { Vec::new() };
             put_frame(&mut bytes, &self.opening.announce(first)?);
+        }
+        for (number, packed) in std::mem::take(&mut self.flights.unsent).iter().enumerate() {
+            put_frame(&mut bytes, &self.opening.seal_flight(number, packed, HANDSHAKE_BYTES)?);
         }
         if self.side == Side::Dialer
             && self.opening.has_nonce()
@@ -404,8 +448,24 @@ impl Channel {
         }
     }
 
-    fn read_frame(&mut self, frame: &[u8], messages: &mut Vec<Message>) -> Result<()> {
-        match self.expected() {
+    /// A flight lies between the announcement and the frame that otherwise follows that, and its frames have other lengths.
+    fn kind_of(&self, frame_bytes: usize) -> Expected {
+        let expected = self.expected();
+        let is_flight = self.flights.is_invited
+            && self.flights.frames_heard < FLIGHT_FRAMES
+            && self.opening.has_heard
+            && expected.bytes().is_some_and(|bytes| bytes != frame_bytes)
+            && frame_bytes <= MAX_SEALED_FLIGHT_BYTES;
+        if is_flight { Expected::Flight } else { expected }
+    }
+
+    fn read_frame(&mut self, kind: Expected, frame: &[u8], messages: &mut Vec<Message>) -> Result<()> {
+        match kind {
+            Expected::Flight => {
+                self.flights.heard.push(self.opening.open_flight(self.flights.frames_heard, frame)?);
+                self.flights.frames_heard += 1;
+                Ok(())
+            }
             Expected::Announcement => {
                 // Padding alone reads as an empty message of another kind.
                 let said = postcard::from_bytes(&self.opening.hear(frame)?).ok();

@@ -3,7 +3,8 @@
 //! Each side sends an **announcement** before it has received anything. It is encrypted under the members'
 //! secret and a fresh nonce, and has a fixed size, so an outsider learns nothing from it. The dialer then
 //! **echoes** the listener's nonce. That shows the listener that the dialer is not a replay, half a round
-//! trip before the handshake could.
+//! trip before the handshake could. A long first flight (`flight.rs`) goes ahead of the echo, or of the listener's
+//! handshake.
 
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
@@ -12,15 +13,19 @@ use chacha20poly1305::{ChaCha20Poly1305, Key, KeyInit};
 use zeroize::Zeroizing;
 
 use crate::fact::MembersSecret;
-use crate::meeting::limits::PADDED_ANNOUNCEMENT_BYTES;
+use crate::meeting::limits::{FLIGHT_FRAME_BYTES, MAX_GUESSED_REVOCATIONS, PADDED_ANNOUNCEMENT_BYTES};
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const NONCE_BYTES: usize = 16;
+/// So many of them stay random in a nonce that invites a flight. The others are a hash of those and a count.
+const RANDOM_BYTES: usize = 11;
 const TAG_BYTES: usize = 16;
 /// RFC 8439 spends the first block of the key stream on the key of the tag.
 const KEY_STREAM_START: u32 = 64;
 pub const SEALED_BYTES: usize = NONCE_BYTES + PADDED_ANNOUNCEMENT_BYTES + TAG_BYTES;
 pub const ECHO_BYTES: usize = TAG_BYTES;
+/// The revocations with their length, a byte of padding, and the tag.
+pub const MAX_SEALED_FLIGHT_BYTES: usize = 2 + FLIGHT_FRAME_BYTES + 1 + TAG_BYTES;
 
 const FOREIGN: Failure =
     Failure::GaveUp(Fault::Peer, "the link is not secure; the peer may be of another network or version");
@@ -32,6 +37,9 @@ enum FrameKind {
     DialersAnnouncement = 0,
     ListenersAnnouncement = 1,
     Echo = 2,
+    Flight = 3,
+    /// No frame, but the hash in a nonce.
+    Invitation = 4,
 }
 
 pub struct Opening {
@@ -103,27 +111,68 @@ impl Opening {
         self.of_echo()?.decrypt(&Default::default(), frame).map(drop).map_err(|_| FOREIGN)
     }
 
+    /// Makes this side's nonce show its `count` of marks to members. It must not have been used yet.
+    pub fn invite_flight(&mut self, count: u32) {
+        self.own = self.inviting(&self.own, count);
+    }
+
+    /// By how much the count in the peer's nonce is below `count`, if it has one that is.
+    pub fn peers_shortfall(&self, count: u32) -> Option<usize> {
+        let peers = self.peers?;
+        let lower = (0..count).rev().take(MAX_GUESSED_REVOCATIONS as usize);
+        lower.map(|lower| self.inviting(&peers, lower)).position(|it| it == peers).map(|place| place + 1)
+    }
+
+    /// The frame with this `number`, of any length but `not_bytes`.
+    pub fn seal_flight(&self, number: usize, packed: &[u8], not_bytes: usize) -> Result<Vec<u8>> {
+        let mut plaintext = postcard::to_stdvec(serde_bytes::Bytes::new(packed)).map_err(|_| FOREIGN)?;
+        plaintext.extend((plaintext.len() + TAG_BYTES == not_bytes).then_some(0));
+        let cipher = self.of_flight(self.own, self.peers.ok_or(FOREIGN)?, number);
+        cipher.encrypt(&Default::default(), &plaintext[..]).map_err(|_| FOREIGN)
+    }
+
+    pub fn open_flight(&self, number: usize, frame: &[u8]) -> Result<Vec<u8>> {
+        let cipher = self.of_flight(self.peers.ok_or(FOREIGN)?, self.own, number);
+        let plaintext = cipher.decrypt(&Default::default(), frame).map_err(|_| FOREIGN)?;
+        let packed = postcard::from_bytes::<&[u8]>(&plaintext);
+        packed.map(<[u8]>::to_vec).map_err(|_| Failure::Protocol("a message is malformed"))
+    }
+
+    /// The nonce that begins as `nonce` does, and shows `count`.
+    fn inviting(&self, nonce: &Nonce, count: u32) -> Nonce {
+        let mut nonce = *nonce;
+        let (random, rest) = nonce.split_at_mut(RANDOM_BYTES);
+        let hash = self.key(FrameKind::Invitation, &[random, &count.to_be_bytes()]);
+        rest.copy_from_slice(&hash[..rest.len()]);
+        nonce
+    }
+
+    fn of_flight(&self, senders: Nonce, receivers: Nonce, number: usize) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new(&self.key(FrameKind::Flight, &[&senders, &receivers, &[number as u8]]))
+    }
+
     fn peers_side(&self) -> Side {
         if self.side == Side::Dialer { Side::Listener } else { Side::Dialer }
     }
 
     fn of_announcement(&self, sender: Side, nonce: &Nonce) -> (Key, &[u8]) {
         match sender {
-            Side::Dialer => (self.key(FrameKind::DialersAnnouncement, &[*nonce]), &self.handshake),
-            Side::Listener => (self.key(FrameKind::ListenersAnnouncement, &[*nonce]), &[]),
+            Side::Dialer => (self.key(FrameKind::DialersAnnouncement, &[nonce]), &self.handshake),
+            Side::Listener => (self.key(FrameKind::ListenersAnnouncement, &[nonce]), &[]),
         }
     }
 
     fn of_echo(&self) -> Result<ChaCha20Poly1305> {
         let (own, peers) = (self.own, self.peers.ok_or(FOREIGN)?);
-        let nonces = if self.side == Side::Dialer { [own, peers] } else { [peers, own] };
+        let nonces = if self.side == Side::Dialer { [&own[..], &peers] } else { [&peers[..], &own] };
         Ok(ChaCha20Poly1305::new(&self.key(FrameKind::Echo, &nonces)))
     }
 
     /// Each key seals one message, so the cipher's own nonce is zero.
-    fn key(&self, frame: FrameKind, nonces: &[Nonce]) -> Key {
-        let key = blake3::keyed_hash(&self.secret, &[&[frame as u8], nonces.as_flattened()].concat());
-        (*key.as_bytes()).into()
+    fn key(&self, frame: FrameKind, parts: &[&[u8]]) -> Key {
+        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
+        hasher.update(&[frame as u8]).update(&parts.concat());
+        (*hasher.finalize().as_bytes()).into()
     }
 }
 

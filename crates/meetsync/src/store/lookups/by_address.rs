@@ -92,6 +92,18 @@ impl View {
         Ok(())
     }
 
+    /// The ids of the first items that `span` had before it was cut off, within `steps` steps through the index.
+    pub(crate) fn former_items(&self, span: &Span, steps: usize) -> Result<Vec<FactId>> {
+        let (mut scan, mut ids) = (self.index.scan_items(&span.start)?, Vec::new());
+        for _ in 0..steps {
+            let entry = scan.entry().and_then(Posting::parse).filter(|(address, _)| **address < *span.end);
+            let Some((_, posting)) = entry else { break };
+            ids.extend((posting.state == ItemState::Live).then_some(posting.id));
+            scan.advance()?;
+        }
+        Ok(ids)
+    }
+
     /// The bytes that a subtree has used of its allowance, including facts that are cut off.
     pub fn cost_of_subtree(&self, subtree: &Subtree) -> Result<u64> {
         let mut counts = Counts::default();

@@ -8,11 +8,11 @@ use meetsync_testkit::network::{count_held, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 /// New devices of all teams in turn: their enrollments and their revocations.
-fn lost_devices(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+pub fn lost_devices(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
     net.teams.iter().cycle().take(count).map(|team| lose(net, &team[0])).unzip()
 }
 
-fn lose(net: &Network, admin: &Member) -> (Fact, Fact) {
+pub fn lose(net: &Network, admin: &Member) -> (Fact, Fact) {
     let device = net.enroll(admin, Role::Device);
     (device.enrollment(), net.revoke(admin, &device))
 }

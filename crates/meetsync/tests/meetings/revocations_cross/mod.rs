@@ -2,6 +2,7 @@
 
 pub mod datagrams;
 pub mod early_reading;
+mod long_first_flight;
 pub mod many_at_once;
 pub mod meanwhile;
 mod overtaking;
