@@ -97,6 +97,8 @@ A third case is not forced either: [a removal below a lost conflict](bug-3420-a-
 
 ## Every roster is flushed
 
+The names in the second folder have since [replaced this flush](../decisions/cost-of-a-commit.md).
+
 **Partly fixed.** A flush is now due whenever the memtable has a roster, whoever signed it, also after a restart. That replaces the special case for the device's own. A clean stop makes that flush itself.
 `and_one_that_no_table_lists_after_a_restart` is unmarked, and `and_one_that_came_just_before_a_clean_stop` is new.
 

@@ -82,4 +82,6 @@ A commit now syncs the second folder's acknowledgement before its callers are to
 
 **Cost.** No refusal. The callers of a commit with facts other than revocations wait for one more sync, about 10 ms on a phone. That was not measured. If the sync fails, the commit still counts.
 
+That sync has since moved [into the second round](../decisions/cost-of-a-commit.md).
+
 **What is left** is the forced case above, which the independent check upheld. Its marked test is `so_is_one_though_the_second_folder_is_old_too`.

@@ -19,10 +19,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// For a start. A store may have caught up elsewhere, and then have taken the place of this device's.
-    pub(crate) fn check_replacing_store(&self, view: &View) -> Result<()> {
-        if self.store().is_caught_up() && self.await_forgotten_rosters(&self.trust_at(view.clone()))? {
-            self.store().note_rosters_checked();
+    /// For a store that has just been opened or rewritten. It may have caught up elsewhere, and then have taken the place of
+    /// this device's. One that has been repaired lacks little, and its admin must not sign a lost version again.
+    pub(crate) fn check_loaded_store(&self, view: &View) -> Result<()> {
+        let (is_caught_up, is_repaired) = (self.store().is_caught_up(), !view.has_revocations_of(0));
+        if is_caught_up || is_repaired {
+            let is_saved = self.await_forgotten_rosters(&self.trust_at(view.clone()))?;
+            if is_saved && is_caught_up {
+                self.store().note_rosters_checked();
+            }
         }
         Ok(())
     }

@@ -2,9 +2,9 @@
 //!
 //! | the commit has | first round | second round |
 //! | --- | --- | --- |
-//! | no revocation | the log | the head |
+//! | no revocation | the log | the head, and the second folder's |
 //! | only new revocations | the log, both files of the home, and the store's seal. They are then in force | the head, the second copy, and the second seal |
-//! | revocations and more | the log, and the store's seal | the head, the second copy, and the second seal |
+//! | revocations and more | the log, and the store's seal | the head, the second folder's, the second copy, and the second seal |
 //!
 //! `journal/decisions/syncs.md` argues for each sync that is left out, and for the order of the others.
 

@@ -16,7 +16,6 @@ use super::error::{Result, StoreError, damaged};
 use super::log::{LogChecksum, Position, Record};
 use super::view::View;
 use crate::fact::Fact;
-use crate::platform::File;
 
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
 /// What became of a group, once that is known.
@@ -142,15 +141,12 @@ impl Store {
                 // The next transaction needs only the checksum.
                 let checksum = bytes[bytes.len() - size_of::<LogChecksum>()..].to_vec();
                 let (view, start, bytes) = (view.clone(), *start, std::mem::replace(bytes, checksum));
-                let unsynced = OnceLock::new();
-                break Commit { store: self, view, start, bytes, lock, outcome, result: None, unsynced };
+                break Commit { store: self, view, start, bytes, lock, outcome, result: None };
             }
             self.commits.changed.wait(&mut groups);
         };
         drop(groups);
         let result = commit.view.check().and_then(|()| write(&mut commit));
-        // The commit is visible and no lock is held, so this holds up neither a revocation nor the next commit.
-        commit.unsynced.take().into_iter().flatten().for_each(|acknowledgement| drop(acknowledgement.sync()));
         commit.result.insert(result).clone()
     }
 }
@@ -165,8 +161,6 @@ pub struct Commit<'a> {
     lock: Option<CommitLock<'a>>,
     outcome: Outcome,
     result: Option<Result<()>>,
-    /// The second folder's [acknowledgement](super::head), once this commit has written it.
-    unsynced: OnceLock<Option<Arc<dyn File>>>,
 }
 
 /// Records that are durable in the log, and that the head does not count yet.
@@ -261,14 +255,11 @@ impl Commit<'_> {
 }
 
 impl Appended<'_> {
-    /// The second sync, that of the head.
+    /// The second round of syncs, that of the heads.
     pub fn confirm(mut self) -> Result<()> {
         let (commit, view) = (self.commit, &self.commit.view);
         let names = || view.names_of(commit.records()).ok();
-        _ = commit
-            .unsynced
-            .set(commit.with_reserve(|| self.appender.confirm(&view.log, self.written, names()))?);
-        Ok(())
+        commit.with_reserve(|| self.appender.confirm(&view.log, self.written, names()))
     }
 }
 

@@ -38,7 +38,10 @@ impl Store {
     ) -> Result<Self> {
         let bad_sectors = BadSectors::on(disk)?;
         let disk: Arc<dyn Disk> = Arc::new(bad_sectors.clone());
-        options.second_head = options.second_disk.clone().map(|disk| Arc::new(SecondHead::on(disk, network)));
+        options.second_head = options
+            .second_disk
+            .clone()
+            .map(|disk| Arc::new(SecondHead::on(disk, network, options.verify_threads > 1)));
         let health = Arc::<Health>::default();
         let mut empty = Manifest::empty(network, options.new_id);
         empty.coverage.keep = options.keep.clone();

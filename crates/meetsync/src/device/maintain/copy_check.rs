@@ -11,8 +11,8 @@ impl Device {
         self.check_process().ok().and_then(|()| self.0.ledger.put_off_copy_check())
     }
 
-    /// Does what the next start would miss: the rest of a check that was put off, the seals that the disk did not take, the
-    /// note at rest, and the index of the latest rosters.
+    /// Does what the next start would miss: the rest of a check that was put off, the seals that the disk did not take, and
+    /// the note at rest.
     /// If a failing disk has kept an outdated note, it tries once more to remove that.
     pub fn prepare_to_stop(&self) {
         if self.check_process().is_ok() {
@@ -20,9 +20,6 @@ impl Device {
             self.0.ledger.finish_copy_check();
             self.make_owed_writes();
             self.note_rest();
-            if let Err(error) = self.store().flush_rosters() {
-                tracing::debug!(%error, "could not list the latest rosters in the index");
-            }
         }
     }
 }

@@ -14,7 +14,7 @@ impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
         let has_home = self.home.was_in_second_folder();
         self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))?;
-        self.check_replacing_store(view)
+        self.check_loaded_store(view)
     }
 
     fn restore(

@@ -48,7 +48,7 @@ impl Store {
         let (_no_commit, mut appender) = (self.commits.pause(), self.appender.lock());
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
-        // The old index names the records up to here.
+        // The old index names the records up to here. Only the second folder names the rosters behind it.
         let listed = self.current.read().end.max(manifest.indexed).max(manifest.segment);
         if what.starts_with(opening::NOT_REWRITTEN) {
             let health = Arc::new(damaged.after_repair());
@@ -133,7 +133,9 @@ impl Store {
         (repaired.closed, repaired.indexing.has_unconverted_records) =
             (found.closed, found.has_unconverted_records);
         let is_whole = manifest.extents().iter().all(|old| covers(&repaired.closed, old, acknowledged));
-        if has_lost_any(&repaired.closed, &segments, listed..acknowledged) {
+        if has_lost_any(&repaired.closed, &segments, listed..acknowledged)
+            && !self.has_named_rosters(manifest.id, acknowledged)
+        {
             self.report_lost(None);
         }
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.

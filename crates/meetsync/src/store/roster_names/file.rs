@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::names::{Frame, Names};
 use crate::fact::NetworkId;
-use crate::platform::{Disk, File};
+use crate::platform::{Disk, File, beside};
 use crate::store::error::{Result, StoreError};
 use crate::store::files::{self, CHECKSUM_BYTES};
 use crate::store::head::{ACKNOWLEDGEMENT, Head};
@@ -27,6 +27,8 @@ const MAX_BYTES: u64 = 64 << 20;
 pub struct SecondHead {
     disk: Arc<dyn Disk>,
     network: NetworkId,
+    /// Whether its sync gets a thread.
+    may_spawn: bool,
     /// `None` until it has been opened.
     state: Mutex<Option<State>>,
     is_fold_due: AtomicBool,
@@ -53,8 +55,8 @@ pub(super) struct Summary {
 }
 
 impl SecondHead {
-    pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
-        Self { disk, network, state: None.into(), is_fold_due: false.into() }
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId, may_spawn: bool) -> Self {
+        Self { disk, network, may_spawn, state: None.into(), is_fold_due: false.into() }
     }
 
     /// Opens the file, unless it is open and in its place. The store works without it.
@@ -103,15 +105,22 @@ impl SecondHead {
         self.is_fold_due.load(Ordering::Relaxed)
     }
 
-    /// For a commit that is durable already, so a failure must not undo it. `names` are those of its rosters, or `None` if
-    /// they could not be looked up. Returns the file to sync.
-    pub(in crate::store) fn acknowledge(
+    /// For records that are durable in the log, and have no roster. Nothing is synced.
+    pub(in crate::store) fn acknowledge(&self, head: Head) {
+        self.state.lock().iter_mut().for_each(|state| state.acknowledge(head));
+    }
+
+    /// The same with a sync, which runs beside `write_own_head`. Only that can fail the commit, and then this is taken back,
+    /// or a start would conclude that the store has lost it. `names` is `None` if they could not be looked up.
+    pub(in crate::store) fn acknowledge_beside(
         &self,
         head: Head,
         names: Option<Vec<RosterName>>,
-    ) -> Option<Arc<dyn File>> {
+        write_own_head: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let mut state = self.state.lock();
-        let state = state.as_mut()?;
+        let Some(state) = state.as_mut() else { return write_own_head() };
+        let before = (state.head, state.summary, state.unnamed_until);
         if names.as_ref().is_none_or(|names| !names.is_empty()) {
             if names.is_some_and(|names| state.append(Frame::of(names)).is_ok()) {
                 self.is_fold_due.fetch_or(state.needs_fold(), Ordering::Relaxed);
@@ -119,9 +128,14 @@ impl SecondHead {
                 (state.summary.has_hole, state.unnamed_until) = (true, head.end);
             }
         }
-        state.head = Some(head);
-        drop(state.write_start());
-        Some(state.file.clone())
+        state.acknowledge(head);
+        let sync = Box::new(|| drop(state.file.sync()));
+        let written = beside(self.may_spawn, vec![sync], write_own_head);
+        if written.is_err() {
+            (state.head, state.summary, state.unnamed_until) = before;
+            state.write_durably();
+        }
+        written
     }
 
     /// Returns whether that is durable.
@@ -140,7 +154,7 @@ impl SecondHead {
     fn change(&self, change: impl FnOnce(&mut State)) -> bool {
         self.state.lock().as_mut().is_some_and(|state| {
             change(state);
-            state.write_start().is_ok() && state.file.sync().is_ok()
+            state.write_durably()
         })
     }
 
@@ -214,6 +228,17 @@ impl State {
         self.file.write_at(&bytes, self.summary.end)?;
         self.summary.end = end;
         Ok(())
+    }
+
+    /// The store works without its second folder.
+    fn acknowledge(&mut self, head: Head) {
+        self.head = Some(head);
+        drop(self.write_start());
+    }
+
+    /// Returns whether that has worked.
+    fn write_durably(&self) -> bool {
+        self.write_start().is_ok() && self.file.sync().is_ok()
     }
 
     fn write_start(&self) -> Result<()> {

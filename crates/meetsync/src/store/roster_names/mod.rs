@@ -13,7 +13,7 @@ pub(super) use file::copy;
 use super::error::Result;
 use super::log::Record;
 use super::recovery::lost_rosters::visit_highest;
-use super::{RosterName, Store, View};
+use super::{Position, RosterName, Store, StoreId, View};
 pub(super) use names::NAMES_PER_TEAM;
 use names::Names;
 
@@ -51,8 +51,17 @@ impl Store {
         summary.is_some_and(|(_, summary)| summary.checked_store != self.lineage().store)
     }
 
+    /// Whether the second folder names every roster that `store` has had before `end`.
+    pub(super) fn has_named_rosters(&self, store: StoreId, end: Position) -> bool {
+        // A start that has found damage may not have got so far.
+        let second = self.options.second_head.as_ref().inspect(|second| second.open(store));
+        second.and_then(|second| second.summary()).is_some_and(|(head, summary)| {
+            !summary.has_hole && head.is_some_and(|head| head.store == store && head.end >= end)
+        })
+    }
+
     /// For a `view` that has just been loaded. No commit has named the rosters behind the second folder's head.
-    pub(super) fn name_loaded_rosters(&self, view: &View, store: super::StoreId) {
+    pub(super) fn name_loaded_rosters(&self, view: &View, store: StoreId) {
         let Some(second) = &self.options.second_head else { return };
         let Some((head, _)) = second.summary() else { return };
         let named_end =

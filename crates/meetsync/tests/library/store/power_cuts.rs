@@ -186,3 +186,35 @@ fn a_cursor_past_a_new_revocation_takes_no_sync_and_outlasts_a_cut() {
     disks.iter().for_each(|disk| disk.recover_from(DiskFault::PowerLoss));
     assert_eq!(story.start(&disks).status().unwrap().cursor, cursor);
 }
+
+#[test]
+fn a_second_head_that_is_durable_before_the_stores_own_shows_no_loss() {
+    let story = Story::new();
+    for facts in [vec![story.newcomer.enrollment()], story.commits()[1].clone()] {
+        let (device, disks) = story.found(0);
+        let before = disks[0].image();
+        give(&device, &facts);
+        drop(device);
+        for name in ["head", "acknowledged"] {
+            disks[0].corrupt(name, |bytes| bytes.clone_from(&before[name]));
+        }
+        let device = story.start(&disks);
+        assert!(is_confirmed(&device) && count_held(&device, &facts) == facts.len());
+    }
+}
+
+#[test]
+fn nor_does_one_whose_commit_has_failed() {
+    let story = Story::new();
+    let (device, disks) = story.found(0);
+    disks[0].fail_writes_to(&["head"]);
+    assert!(device.add_facts(&[story.newcomer.enrollment()]).is_err());
+    disks[0].let_writes_succeed();
+    // The next commit drops that record from the log, and gets no further.
+    disks[0].fail_writes_to(&["facts"]);
+    assert!(device.add_facts(&[story.newcomer.enrollment()]).is_err());
+    drop(device);
+    disks[0].let_writes_succeed();
+    disks.iter().for_each(|disk| disk.recover_from(DiskFault::PowerLoss));
+    assert!(is_confirmed(&story.start(&disks)));
+}

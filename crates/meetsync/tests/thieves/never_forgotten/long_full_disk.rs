@@ -13,6 +13,7 @@ use crate::tablet::{Room, Tablet};
 
 const LOG: (usize, &str) = (0, "facts-");
 const SECOND_COPY: (usize, &str) = (1, "revocations-");
+const NAMES: (usize, &str) = (1, "acknowledged");
 
 fn try_to_maintain(tablet: &Device) {
     (0..20).for_each(|_| _ = tablet.maintain());
@@ -66,14 +67,14 @@ fn a_second_loss_before_there_is_room_to_mend_the_first_brings_no_yes() {
 
 #[test]
 fn one_loss_leaves_no_doubt_once_there_is_room() {
-    for lost in [SECOND_COPY, LOG] {
+    for lost in [&[SECOND_COPY][..], &[LOG], &[LOG, NAMES]] {
         let scene = with_emptied_home();
-        lose(&scene, lost);
+        lost.iter().for_each(|file| lose(&scene, *file));
         run_on_full_disks(&scene);
         let tablet = scene.start();
         scene.assert_thief_stays_out(&tablet);
-        if lost == LOG {
-            // No index lists the end of that log, which may have had rosters.
+        if lost.contains(&NAMES) {
+            // Nothing lists the end of that log, which may have had rosters.
             assert_eq!(
                 tablet.status().unwrap().partly_stale,
                 Some(meetsync::Staleness::FactsMissed { peer: None })

@@ -183,6 +183,8 @@ fn a_loss_that_no_index_names_stops_every_team_for_a_period_after_catching_up() 
     let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], Settings::default());
     tablet.take_from_peer(&rosters[1..]);
     spoil(&tablet, &rosters[1]);
+    // Nor does the second folder name it.
+    tablet.copy.remove("acknowledged").unwrap();
     let mut tablet = tablet.mended();
     for expected in [[None; 2], [Some(1), Some(0)]] {
         net.clock.advance(tablet.settings.stale_after);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
-use meetsync::{Caps, Error, Platform, Provenance, Settings, Staleness};
+use meetsync::{Caps, Error, Platform, Provenance, Settings, Staleness, WhenStale};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Network};
 
-use super::support::{Tablet, dock};
+use super::support::{BEYOND_CORRECTION, Tablet, dock, find};
 
 const FILE: &str = "acknowledged";
 
@@ -287,4 +287,35 @@ fn each_of_6250_teams_is_awaited_by_name() {
         let answer = tablet.device.roster(&team.parse().unwrap());
         assert!(matches!(answer, Err(Error::Stale(Staleness::FactAwaited { .. }))), "{answer:?}");
     }
+}
+
+#[test]
+fn a_roster_needs_no_flush_and_its_loss_stops_only_its_team() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &rosters, Settings::default());
+    tablet.device.prepare_to_stop();
+    assert!(tablet.files("index").is_empty());
+    tablet.flip(find(&tablet.log(), &rosters[1].signature().0), BEYOND_CORRECTION);
+    assert_eq!(answers_beside(&tablet.mended(), &[]), [Awaited, Version(0)]);
+}
+
+#[test]
+fn an_admin_signs_above_a_lost_roster_even_before_she_has_caught_up() {
+    let net = Network::new();
+    let (admin, rosters) = (&net.teams[1][0], versions(&net));
+    let tablet = Tablet::new(&net, admin, &rosters, Settings::default());
+    tablet.flip(find(&tablet.log(), &rosters[1].signature().0), BEYOND_CORRECTION);
+    let next = tablet.mended().device.sign_roster(admin.scope.clone(), None, vec![], WhenStale::SignAnyway);
+    assert_eq!(next.unwrap().as_roster().unwrap().version, 3);
+}
+
+#[test]
+fn a_compaction_before_a_wipe_opens_no_gap() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = tablet(&net, &[&rosters[..], &[net.depose(4)]].concat());
+    assert!(tablet.device.compact(&mut |_, _| {}).unwrap().dropped_facts > 0);
+    maintain(&tablet.device);
+    assert_eq!(answers_beside(&wiped(tablet), &rosters[..1]), [Awaited, Version(0)]);
 }
