@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::meeting::wire::{Channel, List, Message, NewsMessage, SponsorDigest};
+use meetsync::meeting::wire::{Channel, List, Message, NewsMessage, RunMessage, SponsorDigest};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
@@ -126,6 +126,7 @@ fn rare_messages() -> Vec<Message> {
     news.into_iter()
         .map(|news| Message::News(news(List(vec![[7; 8]]))))
         .chain([no_room, lacks, under])
+        .chain([RunMessage::Begin, RunMessage::End, RunMessage::Arrived(2)].map(Message::Run))
         .collect()
 }
 

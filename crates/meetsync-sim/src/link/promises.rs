@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{Message, Omission, OrphanMessage};
+use meetsync::meeting::wire::{Message, Omission, OrphanMessage, RunMessage};
 use meetsync::{Caps, Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
@@ -207,6 +207,7 @@ impl Link {
             Message::Revoked(_) => "revoked keys named",
             Message::Orphans(OrphanMessage::Revocations { .. }) => "orphans sent",
             Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
+            Message::Run(RunMessage::Arrived(_)) => "run gathered",
             _ => "message overheard",
         };
         let (from, to) = (nodes[self.ends[index].node].name(), nodes[self.ends[1 - index].node].name());

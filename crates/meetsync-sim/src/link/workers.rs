@@ -20,6 +20,11 @@ impl Link {
     /// Does one job or a few, and says whether there was any.
     pub(super) fn run_worker(&mut self, nodes: &mut [Node], end: usize) -> Checked<bool> {
         let mut has_worked = false;
+        // A driver's timer.
+        if self.ends[end].session.as_ref().is_some_and(|session| session.time_to_collect().is_zero()) {
+            self.env.recorder.count("run waited out");
+            self.ends[end].is_waiting = false;
+        }
         while let Some(worker) = self.ends[end].worker.clone().filter(|worker| worker.has_job()) {
             let mut jobs = Job::ALL;
             self.workers_rng.shuffle(&mut jobs);

@@ -8,7 +8,7 @@ use meetsync_sim::{run, run_with};
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 29] = [
+const MUST_BE_REACHED: [&str; 31] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -26,6 +26,8 @@ const MUST_BE_REACHED: [&str; 29] = [
     "question put off",
     "revoked keys named",
     "orphans sent",
+    "run gathered",
+    "run waited out",
     "compaction",
     "no end to a compaction",
     "meeting stopped by an allowance",

@@ -102,21 +102,43 @@ impl Driver {
     ///
     /// Closing a socket can destroy the last bytes sent, so afterwards wait a moment for the peer to close it.
     #[cfg(unix)]
-    pub fn run<S>(mut self, mut socket: S, watch: impl FnMut(&Session)) -> Report
+    pub fn run<S>(self, socket: S, watch: impl FnMut(&Session)) -> Report
+    where
+        S: Read + Write + std::os::fd::AsFd,
+    {
+        self.run_by_frames(socket, watch, |_| {})
+    }
+
+    /// As [`run`](Self::run), with fewer wake-ups on a link of small packets. `set_low_water` is told how many bytes must
+    /// wait in the socket before it is worth reading, as the socket option `SO_RCVLOWAT` takes it. The last call says 1.
+    #[cfg(unix)]
+    pub fn run_by_frames<S>(
+        mut self,
+        mut socket: S,
+        watch: impl FnMut(&Session),
+        mut set_low_water: impl FnMut(u16),
+    ) -> Report
     where
         S: Read + Write + std::os::fd::AsFd,
     {
         use rustix::event::{PollFd, PollFlags, Timespec, poll};
         /// Keeps a timeout within what `poll` takes on every system.
         const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+        /// A socket's buffer holds far more, so the peer is never held back.
+        const HIGHEST_LOW_WATER: usize = 4 << 10;
 
         let bell = super::bell::Bell::new().ok().map(std::sync::Arc::new);
         if let Some(bell) = &bell {
             self = self.with_workers(bell.clone().into());
         }
-        self.run_with(&mut socket, watch, |socket, read, write, time| {
+        let mut low_water = 1;
+        let report = self.run_with(&mut socket, watch, |socket, read, write, time| {
+            let awaited = read.unwrap_or(low_water).clamp(1, HIGHEST_LOW_WATER);
+            if std::mem::replace(&mut low_water, awaited) != awaited {
+                set_low_water(awaited as u16);
+            }
             let mut interest = PollFlags::empty();
-            interest.set(PollFlags::IN, read);
+            interest.set(PollFlags::IN, read.is_some());
             interest.set(PollFlags::OUT, write);
             let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).expect("an hour fits");
             let mut watched = Vec::from_iter(bell.iter().map(|bell| PollFd::new(bell, PollFlags::IN)));
@@ -126,7 +148,11 @@ impl Driver {
             if let Some(bell) = bell.as_ref().filter(|_| !watched[0].revents().is_empty()) {
                 bell.silence();
             }
-        })
+        });
+        if low_water != 1 {
+            set_low_water(1);
+        }
+        report
     }
 
     /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
@@ -192,7 +218,8 @@ impl Driver {
         let waits = said_all || !self.unsent.is_empty();
         self.reads_first = waits || now >= self.writes_until;
         if waits {
-            DriverStep::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(time_left) }
+            let time = left.min(time_left).min(self.session.time_to_collect());
+            DriverStep::Wait { read: self.reading, write: !self.unsent.is_empty(), time }
         } else {
             DriverStep::Again
         }
@@ -212,11 +239,12 @@ impl Driver {
         self.session
     }
 
+    /// `wait` gets what a [`DriverStep::Wait`] has, and for a read how many bytes the frame that has begun still needs.
     pub(super) fn run_with<S: Read + Write>(
         mut self,
         stream: &mut S,
         mut watch: impl FnMut(&Session),
-        mut wait: impl FnMut(&S, bool, bool, Duration),
+        mut wait: impl FnMut(&S, Option<usize>, bool, Duration),
     ) -> Report {
         let why_ended = loop {
             let is_opening = !self.session.is_admitted() && !self.session.is_inherited();
@@ -224,7 +252,10 @@ impl Driver {
             watch(&self.session);
             match step {
                 DriverStep::Again => {}
-                DriverStep::Wait { read, write, time } => wait(stream, read, write, time),
+                DriverStep::Wait { read, write, time } => {
+                    let awaited = || self.session.bytes_awaited().saturating_sub(self.received.len());
+                    wait(stream, read.then(awaited), write, time)
+                }
                 DriverStep::Over(why) => break why,
             }
         };

@@ -36,7 +36,7 @@ impl Driver {
         let run = move || {
             let driver = self.with_workers(polled.waker.clone());
             let report = driver.run_with(&mut polled, watch, |polled, read, write, time| {
-                polled.wait(read, write, time);
+                polled.wait(read.is_some(), write, time);
             });
             (report, polled.stream)
         };

@@ -31,7 +31,7 @@ pub struct Session {
     device: Device,
     side: Side,
     prelude: Prelude,
-    budgeted: BudgetedMeeting,
+    pub(super) budgeted: BudgetedMeeting,
     /// Counted here, since a meeting that was cut for memory no longer sees the bytes.
     bytes_received: u64,
     witnessed: AtomicBool,
@@ -152,11 +152,18 @@ impl Session {
 
     /// Takes back what its worker has finished, and returns whether there was anything.
     pub(crate) fn collect(&mut self) -> bool {
-        let has_results = self.budgeted.meeting.lock().has_results();
+        let has_results = self.budgeted.meeting.lock().has_to_collect(self.now());
         if has_results {
             self.work(0, Meeting::collect);
         }
         has_results
+    }
+
+    /// How soon to [collect](Self::collect) even if nothing else happens.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn time_to_collect(&self) -> Duration {
+        let due_at = self.budgeted.meeting.lock().run_due_at();
+        due_at.map_or(Duration::MAX, |due_at| due_at.saturating_sub(self.now()))
     }
 
     /// Fewer bytes than this would be of no use yet.

@@ -244,6 +244,11 @@ impl ExchangeContext<'_> {
     fn bytes_of_search(&self) -> u64 {
         self.bytes_on_link() - self.inbox.news_bytes - self.outbox.news_bytes
     }
+
+    /// Those that have crossed and are not committed yet. A span's last facts may be among them.
+    fn bytes_in_runs(&self) -> u64 {
+        self.inbox.uncommitted_bytes() + self.outbox.uncommitted_bytes()
+    }
 }
 
 /// Where this side's items divide a span.

@@ -262,8 +262,9 @@ impl OpenSpan {
         let has_come = moving.is_served || (has_all && !moving.must_be_served);
         let Some(sent_all) = context.outbox.delivered(id).filter(|_| has_come) else {
             // One key's huge facts must not keep those of others from being agreed.
+            let overdue_at = moving.overdue_at + context.bytes_in_runs();
             let is_overdue =
-                context.bytes_of_search() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
+                context.bytes_of_search() > overdue_at && !is_last_resort && !is_own(&self.task.span);
             return Ok(is_overdue.then_some(End::MustDivide));
         };
         Ok(Some(if has_all && sent_all && digest.fingerprint(&context.parameters.salt) == *theirs {

@@ -5,6 +5,7 @@ mod large_teams;
 pub mod no_room;
 pub mod partial_devices;
 pub mod reports;
+mod runs;
 pub mod slots;
 pub mod subkeys_of_members;
 pub mod syncing;

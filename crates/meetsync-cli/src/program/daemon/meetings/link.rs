@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::{IpAddr, Shutdown};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -128,19 +128,20 @@ impl Link {
         let mut on_admit = Some(on_admit);
         let (mut bytes_heard, mut last_heard) = (0, Instant::now());
         let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
-        let mut report =
-            Driver::new(session, limit).with_byte_limit(limits.bytes).run(&self.stream, |session| {
-                if let Some(chain) = session.peer_chain()
-                    && let Some(on_admit) = on_admit.take()
-                {
-                    on_admit(chain);
-                }
-                let report = session.report();
-                if report.bytes_received > bytes_heard {
-                    (bytes_heard, last_heard) = (report.bytes_received, Instant::now());
-                }
-                *self.so_far.lock() = Some(report);
-            });
+        let watch = |session: &Session| {
+            if let Some(chain) = session.peer_chain()
+                && let Some(on_admit) = on_admit.take()
+            {
+                on_admit(chain);
+            }
+            let report = session.report();
+            if report.bytes_received > bytes_heard {
+                (bytes_heard, last_heard) = (report.bytes_received, Instant::now());
+            }
+            *self.so_far.lock() = Some(report);
+        };
+        let driver = Driver::new(session, limit).with_byte_limit(limits.bytes);
+        let mut report = driver.run_by_frames(&self.stream, watch, |bytes| self.set_low_water(bytes));
         self.has_stalled.store(report.fault == Some(Fault::Link) && last_heard.elapsed() >= STALL, SeqCst);
         if self.is_interrupted.load(SeqCst) && report.fault == Some(Fault::Link) {
             report.reason = Some(Next::HANG_UP_REASON.into());
@@ -149,6 +150,15 @@ impl Link {
             self.cut();
         }
         report
+    }
+
+    /// If the socket has no such option, the meeting only wakes more often.
+    #[expect(unsafe_code, reason = "no safe wrapper exists")]
+    fn set_low_water(&self, bytes: u16) {
+        let (socket, bytes) = (self.stream.as_raw_fd(), libc::c_int::from(bytes));
+        let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+        // SAFETY: it reads one integer, which outlives the call.
+        unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
     }
 
     /// Closing with bytes unread would reset the connection, and could destroy the last ones sent. Waiting

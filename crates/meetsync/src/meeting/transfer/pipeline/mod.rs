@@ -59,6 +59,8 @@ struct State {
     has_dropped_unread: bool,
     failure: Option<Failure>,
     pushed: Pushed,
+    /// Those that wait for the rest of their run. They follow the unread ones.
+    gathered: Vec<ByteBuf>,
     unread: VecDeque<ByteBuf>,
     /// It is lent to the job that unpacks.
     reader: Reader,
@@ -93,9 +95,15 @@ pub struct Committed {
 
 /// The meeting's end of it.
 impl Pipeline {
-    /// Queues the groups of some `Facts` messages. None may be empty.
-    pub(super) fn queue_facts(&self, host: &Host, messages: Vec<ByteBuf>) {
-        self.queue(host, |state| state.unread.extend(messages));
+    /// Queues the groups of some `Facts` messages. None may be empty. If they `await_more`, no worker begins on them
+    /// until a later call says otherwise, or the pipeline is settled or stopped.
+    pub(super) fn queue_facts(&self, host: &Host, messages: Vec<ByteBuf>, await_more: bool) {
+        self.queue(host, |state| {
+            state.gathered.extend(messages);
+            if !await_more || state.is_abandoned {
+                state.end_run();
+            }
+        });
     }
 
     /// Queues revocations that were not asked for, and are not acknowledged.
@@ -141,6 +149,7 @@ impl Pipeline {
     /// Does all jobs on this thread, and waits for those that workers have begun.
     pub(in crate::meeting) fn settle(&self, host: &Host) -> Result<()> {
         let (mut state, mut has_worked) = (self.state.lock(), false);
+        state.end_run();
         loop {
             match Job::ALL.into_iter().find(|job| state.can_do(*job)) {
                 Some(Job::Unpack) if std::mem::take(&mut has_worked) => {
@@ -168,6 +177,7 @@ impl Pipeline {
     /// The same for the `messages` that a meeting which is cut has not handled.
     pub(in crate::meeting) fn keep_revocations_in(&self, messages: impl IntoIterator<Item = Message>) {
         let mut state = self.state.lock();
+        state.end_run();
         for message in messages {
             let whole = match &message {
                 Message::Facts(packed) | Message::Latest(packed) => {
@@ -248,6 +258,10 @@ impl State {
             }
     }
 
+    fn end_run(&mut self) {
+        self.unread.extend(self.gathered.drain(..));
+    }
+
     fn has_unread(&self) -> bool {
         !self.is_unpacking && (self.reader.is_mid_message() || !self.unread.is_empty())
     }
@@ -307,6 +321,7 @@ impl State {
     }
 
     fn stop(&mut self, why: Failure) {
+        self.end_run();
         if !std::mem::replace(&mut self.is_abandoned, true) {
             self.failure = Some(why);
         }

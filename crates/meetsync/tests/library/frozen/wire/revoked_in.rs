@@ -66,3 +66,12 @@ fn so_are_the_rosters_that_it_lacks() {
     assert_eq!(Message::Lacks(List(vec![roster])).to_bytes().unwrap(), bytes);
     assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
 }
+
+#[test]
+fn so_are_the_words_about_a_run() {
+    use meetsync::meeting::wire::RunMessage::{Arrived, Begin, End};
+    for (message, bytes) in [(Begin, &[83, 0][..]), (End, &[83, 1]), (Arrived(300), &[83, 2, 172, 2])] {
+        assert_eq!(Message::Run(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}
