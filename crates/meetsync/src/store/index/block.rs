@@ -156,7 +156,9 @@ impl BlockReader {
         let mut rest = &self.block[self.offset..];
         while !rest.is_empty() {
             let entry = Stored::take(&mut rest, &mut self.pattern).ok_or_else(malformed)?;
-            if entry.shared > matched {
+            // The first byte that differs from the key before nearly always settles it.
+            let is_below = || entry.new.first().is_some_and(|byte| Some(byte) < target.get(matched));
+            if entry.shared > matched || (entry.shared == matched && is_below()) {
                 continue;
             }
             let alike = shared_len(entry.new, &target[entry.shared..]);
