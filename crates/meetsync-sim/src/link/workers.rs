@@ -1,7 +1,9 @@
 //! Runs the jobs of a session's worker one at a time, in any order that threads could, and between any two other calls.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use meetsync::Session;
 use meetsync::meeting::Job;
 
 use super::Link;
@@ -17,14 +19,25 @@ impl Link {
         }
     }
 
+    /// Plays a driver's timer for the facts that wait for the rest of their run. At times the rest comes too late.
+    fn time_run(&mut self, end: usize) {
+        match self.ends[end].session.as_ref().map_or(Duration::MAX, Session::time_to_collect) {
+            Duration::MAX => {}
+            Duration::ZERO => {
+                self.env.recorder.count("run waited out");
+                self.ends[end].is_waiting = false;
+            }
+            left if self.workers_rng.bool() => {
+                self.silent_until = self.silent_until.max(self.env.time.now() + left)
+            }
+            _ => {}
+        }
+    }
+
     /// Does one job or a few, and says whether there was any.
     pub(super) fn run_worker(&mut self, nodes: &mut [Node], end: usize) -> Checked<bool> {
         let mut has_worked = false;
-        // A driver's timer.
-        if self.ends[end].session.as_ref().is_some_and(|session| session.time_to_collect().is_zero()) {
-            self.env.recorder.count("run waited out");
-            self.ends[end].is_waiting = false;
-        }
+        self.time_run(end);
         while let Some(worker) = self.ends[end].worker.clone().filter(|worker| worker.has_job()) {
             let mut jobs = Job::ALL;
             self.workers_rng.shuffle(&mut jobs);
