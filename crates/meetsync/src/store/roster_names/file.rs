@@ -175,6 +175,18 @@ impl SecondHead {
         Ok(!state.summary.has_hole)
     }
 
+    /// Appends those of `names` that it lacks, which it reads into `present`. So a full disk fails this only if some are new.
+    pub(super) fn add(&self, names: Names, mut present: Names) -> Result<()> {
+        let mut state = self.state.lock();
+        let Some(state) = state.as_mut().filter(|_| !names.is_empty()) else { return Ok(()) };
+        self.read_frames(state, &mut present)?;
+        let Some(frame) = names.into_frame_beyond(present)? else { return Ok(()) };
+        state.append(frame)?;
+        self.is_fold_due.fetch_or(state.needs_fold(), Ordering::Relaxed);
+        state.write_start()?;
+        Ok(state.file.sync()?)
+    }
+
     /// Replaces the file by one with a single frame, which also has `names`. If those are all that the log has before the
     /// position `mends_up_to`, a hole before that is forgotten.
     pub(super) fn fold(&self, mut names: Names, mends_up_to: Option<Position>) -> Result<()> {

@@ -66,12 +66,11 @@ impl Store {
         let Some((head, _)) = second.summary() else { return };
         let named_end =
             head.filter(|head| head.store == store && head.end <= view.end).map_or(0, |it| it.end);
-        if named_end < view.indexed || view.last_roster.is_some_and(|at| at >= named_end) {
-            let name = |names: Names| if names.is_empty() { Ok(()) } else { second.fold(names, None) };
-            if let Err(error) = view.names_in_index().and_then(name) {
-                tracing::warn!(%error, "could not name the store's rosters in the second folder");
-                second.note_hole();
-            }
+        if (named_end < view.indexed || view.last_roster.is_some_and(|at| at >= named_end))
+            && let Err(error) = view.names_in_index().and_then(|names| second.add(names, Names::new(view)))
+        {
+            tracing::warn!(%error, "could not name the store's rosters in the second folder");
+            second.note_hole();
         }
     }
 

@@ -1,6 +1,7 @@
 //! A bounded set of names: each live signer's highest rosters for each team.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,15 @@ impl<'v> Names<'v> {
 
     pub fn into_frame(mut self) -> Result<Frame> {
         self.thin().map(|()| Frame { unnamed: self.unnamed.to_vec(), ..Frame::of(self.names) })
+    }
+
+    /// What `present` lacks of them, if anything.
+    pub fn into_frame_beyond(mut self, mut present: Self) -> Result<Option<Frame>> {
+        self.thin().and_then(|()| present.thin())?;
+        let named: HashSet<_> = present.names.iter().collect();
+        self.names.retain(|name| !named.contains(name));
+        let is_new = !self.names.is_empty() || self.unnamed.iter().any(|it| !present.unnamed.holds(it));
+        is_new.then(|| self.into_frame()).transpose()
     }
 
     /// Of too many, each subtree keeps a fair share.
