@@ -45,6 +45,8 @@ pub struct Caps {
     /// How many meetings' agreements are kept. A device that meets four peers an hour keeps most of a day's.
     /// With more, the least needed is dropped.
     pub agreements: usize,
+    /// The memory for those beyond that number whose witnesses are partial. A partial store takes a sixteenth of it.
+    pub team_word_bytes: usize,
     /// The bytes of agreements in the note at rest, so that it takes one block. A killed app loses the others.
     pub note_bytes: usize,
 
@@ -230,6 +232,7 @@ impl Default for Caps {
             kept_subtrees: 24,
             assumed_network_mb: 15_000,
             agreements: 64,
+            team_word_bytes: 16 << 20,
             note_bytes: 4000,
             kept_span_bytes: 32 << 10,
             status_records: 4096,

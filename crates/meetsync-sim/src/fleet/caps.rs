@@ -42,6 +42,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             agreed_spans: draw(usual.agreed_spans),
             kept_spans: draw(usual.kept_spans),
             agreements: draw(usual.agreements),
+            team_word_bytes: 4096,
             copy_check_bytes: 1024,
         }
         if has_small_rooms {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::CalledRevoked;
+use super::team_words::TeamWords;
 use crate::Caps;
+use crate::fact::Scope;
 use crate::meeting::{Agreement, cap_spans};
 use crate::store::address::{self, Span, Spans, Tier, shifted};
 use crate::store::{Generation, Subtree, SubtreeSet};
@@ -25,6 +27,7 @@ pub(crate) struct Agreements {
     pub last: Option<(Generation, Duration)>,
     /// Newest first. Each meeting has its own, so that an older one stands if a later witness is revoked.
     pub kept: Arc<Vec<Arc<Agreement>>>,
+    pub team_words: TeamWords,
     /// For each running meeting with an agreement, the subtrees that have since been found full elsewhere.
     /// The meeting does not know of them, so they are removed from each update of its agreement.
     found_full: Arc<HashMap<u64, SubtreeSet>>,
@@ -47,6 +50,7 @@ impl Agreements {
         // Beyond that it gets more room, since it needs several witnesses.
         let most = usual.agreed_spans.div_ceil(usual.kept_spans);
         self.caps.agreements = usual.agreements.div_ceil(times.min(most));
+        self.caps.team_word_bytes = usual.team_word_bytes / 16;
         self.caps.kept_spans = usual.kept_spans * times;
         self.caps.kept_span_bytes = usual.kept_span_bytes * times;
     }
@@ -75,8 +79,20 @@ impl Agreements {
         let place = kept.partition_point(|old| old.as_of > agreement.as_of);
         kept.insert(place, Arc::new(agreement));
         while kept.len() > self.caps.agreements {
-            kept.remove(least_needed(kept, self.period));
+            let evicted = kept.remove(least_needed(kept, self.period));
+            if !self.ended.contains(&evicted.meeting) {
+                self.team_words.add(&evicted, self.period, self.caps.team_word_bytes);
+            }
         }
+    }
+
+    /// For one question about `scopes`: the same, with their team words among the others. `None` if there are none.
+    pub fn with_words_about(&self, scopes: &[Scope]) -> Option<Self> {
+        let mut words = scopes.iter().flat_map(|scope| self.team_words.about(scope)).peekable();
+        words.peek()?;
+        let all = self.kept.iter().cloned().chain(words).unique_by(Arc::as_ptr);
+        let kept = all.sorted_by_key(|one| std::cmp::Reverse(one.as_of)).collect();
+        Some(Self { kept: Arc::new(kept), ..self.clone() })
     }
 
     /// Reallocates all the addresses at once, so that they lie side by side. They were allocated one by one
@@ -109,6 +125,7 @@ impl Agreements {
 
     /// Ends the agreements of the meetings that had begun at `time`, also of those that are still running.
     pub fn end_up_to(&mut self, time: Duration) {
+        self.team_words.retain(|word| word.as_of > time);
         let ended = self.kept.iter().filter(|kept| kept.as_of <= time || self.ended.contains(&kept.meeting));
         self.ended = Arc::new(ended.map(|kept| kept.meeting).collect());
     }
@@ -126,11 +143,14 @@ impl Agreements {
 
     /// Takes `subtree` out of the agreements that are affected, since this device is now known to lack facts there.
     pub fn withdraw(&mut self, subtree: &Subtree, is_affected: impl Fn(&Agreement) -> bool) {
-        for agreement in Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement)) {
-            let spans = &mut Arc::make_mut(agreement).spans;
-            address::below(subtree).into_iter().for_each(|span| spans.remove(span));
-            cap_spans(spans, self.caps.kept_spans, self.caps.kept_span_bytes);
-        }
+        let (below, caps) = (address::below(subtree), self.caps);
+        let narrow = |agreement: &mut Agreement| {
+            below.iter().for_each(|span| agreement.spans.remove(span.clone()));
+            cap_spans(&mut agreement.spans, caps.kept_spans, caps.kept_span_bytes);
+        };
+        let affected = Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement));
+        affected.map(Arc::make_mut).for_each(narrow);
+        self.team_words.withdraw(&below, is_affected, narrow);
     }
 }
 
@@ -151,7 +171,7 @@ impl Agreement {
     }
 
     /// A whole one stays beside one that is not, or a peer could end it by saying that its disk is full.
-    fn replaces(&self, old: &Self) -> bool {
+    pub(super) fn replaces(&self, old: &Self) -> bool {
         old.witness == self.witness
             && (self.is_whole() || !old.is_whole())
             && old.spans.iter().all(|span| self.spans.gaps(span).next().is_none())
@@ -172,7 +192,7 @@ impl Agreement {
 /// The agreement to evict: the oldest in the branch that has the most, so that a thief's many keys push out
 /// only each other. The best that still counts in that branch stays, and so does its newest, since a branch may always
 /// have two. The expired keep half of the places at most.
-fn least_needed(kept: &[Arc<Agreement>], period: Duration) -> usize {
+pub(super) fn least_needed(kept: &[Arc<Agreement>], period: Duration) -> usize {
     let first_expired = kept.partition_point(|one| kept[0].as_of - one.as_of < period);
     let are_most_expired = 2 * first_expired < kept.len();
     let mut branch = (if are_most_expired { first_expired } else { 0 }..kept.len()).collect_vec();
@@ -365,6 +385,53 @@ mod tests {
         let kept =
             seconds_kept(expired().chain((200..280).map(|second| partial(&[2, second as u8], second))));
         assert_eq!(kept.iter().filter(|second| **second < 64).count(), 32);
+    }
+
+    fn team(number: u64) -> Scope {
+        format!("t{number}").parse().unwrap()
+    }
+
+    /// That of a phone below `branch` that keeps one team.
+    fn word(branch: u8, number: u64) -> Agreement {
+        let witness_keep = crate::store::Keep::new(&[team(number)]).unwrap();
+        let as_of = Duration::from_millis(number);
+        Agreement {
+            witness_keep,
+            as_of,
+            ..complete(&[1, branch, (number / 200) as u8, number as u8], number)
+        }
+    }
+
+    fn words_about(agreements: &Agreements, number: u64) -> Vec<Arc<Agreement>> {
+        let all = agreements.with_words_about(&[team(number)]).unwrap_or_else(|| agreements.clone());
+        assert!(
+            all.kept.len() <= Caps::default().agreements + 1
+                && all.kept.is_sorted_by(|a, b| a.as_of >= b.as_of)
+        );
+        all.kept.iter().filter(|one| one.speaks_for(&team(number))).cloned().collect()
+    }
+
+    #[test]
+    fn a_thief_who_claims_many_scopes_pushes_out_only_its_own_team_words() {
+        let mut agreements =
+            Agreements::new(Caps { team_word_bytes: 1 << 20, ..Caps::default() }, Duration::MAX);
+        (0..2000).for_each(|number| agreements.record(word(if number < 300 { 1 } else { 2 }, number)));
+        let stays = |number: &u64| !words_about(&agreements, *number).is_empty();
+        assert!((0..300).all(|number| stays(&number)) && (300..2000).filter(stays).count() < 700);
+    }
+
+    #[test]
+    fn a_team_word_is_narrowed_and_ended_like_any_agreement() {
+        let mut agreements = recorded((0..200).map(|number| word(1, number)));
+        assert!((0..200).all(|number| words_about(&agreements, number)[0].is_complete()));
+        agreements.note_full(&chain(&[1, 2]), None);
+        assert!((0..200).all(|number| !words_about(&agreements, number)[0].is_complete()));
+
+        agreements.end_up_to(Duration::from_millis(199));
+        (200..400).for_each(|number| agreements.record(word(1, number)));
+        agreements.end_up_to(Duration::ZERO);
+        let is_over = |one: &Arc<Agreement>| agreements.ended.contains(&one.meeting);
+        assert!((0..200).all(|number| words_about(&agreements, number).iter().all(is_over)));
     }
 
     #[test]

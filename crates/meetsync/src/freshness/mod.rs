@@ -20,6 +20,7 @@ mod news;
 mod second_word;
 mod staleness;
 mod support;
+mod team_words;
 
 use std::sync::Arc;
 use std::time::Duration;

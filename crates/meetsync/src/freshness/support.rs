@@ -135,9 +135,14 @@ impl AnswerContext<'_> {
         let view = self.trust.view();
         let are_all_whole =
             || view.keep().is_none() && self.agreements.iter().all(|it| it.witness_keep.is_none());
-        if grant.role != Role::Subkey || are_all_whole() {
+        if are_all_whole() { Ok(None) } else { self.scope_of_subkeys_sponsor(grant) }
+    }
+
+    pub fn scope_of_subkeys_sponsor(&self, grant: &Grant) -> crate::store::Result<Option<Scope>> {
+        if grant.role != Role::Subkey {
             return Ok(None);
         }
+        let view = self.trust.view();
         let sponsor = view.named_link(&grant.id)?.map(|link| view.link_above(&link.fact)).transpose()?;
         Ok(Some(sponsor.flatten().map_or(Scope::ALL, |sponsor| sponsor.enrollment().scope.clone())))
     }

@@ -27,21 +27,23 @@ impl Device {
     /// the keys that are revoked or cut off, and this does not. A privileged request: if the answer about any one of them
     /// is refused, all are.
     pub fn allowed_members(&self, team: &Scope) -> Result<Vec<Key>, Error> {
-        let (context, mut allowed) = (self.context_for_caller()?, Vec::new());
-        for key in context.roster(team)?.value.into_iter().flat_map(|roster| roster.members) {
-            allowed.extend(context.verdict(&key, Some(team))?.value.then_some(key));
-        }
-        Ok(allowed)
+        self.ask(None, Some(team), |context| {
+            let mut allowed = Vec::new();
+            for key in context.roster(team)?.value.into_iter().flat_map(|roster| roster.members) {
+                allowed.extend(context.verdict(&key, Some(team))?.value.then_some(key));
+            }
+            Ok(allowed)
+        })
     }
 
     /// As [`Device::is_trusted`], or with a team as [`Device::is_allowed`], saying what the answer rests on.
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, Error> {
-        Ok(self.context_for_caller()?.verdict(key, team)?)
+        self.ask(Some(key), team, |context| Ok(context.verdict(key, team)?))
     }
 
     /// As [`Device::roster`], saying what the answer rests on.
     pub fn roster_in_force(&self, team: &Scope) -> Result<Answer<Option<InForce>>, Error> {
-        Ok(self.answer_context()?.roster(team)?)
+        self.ask(None, Some(team), |context| Ok(context.roster(team)?))
     }
 
     /// The same device, for a caller who takes a yes for a key only if a bulletin of at most this age clears it. Any
@@ -70,10 +72,12 @@ impl Device {
         key: &Key,
         team: Option<&Scope>,
     ) -> Result<(Trust<'_>, Result<Answer<bool>, Staleness>), Error> {
-        let (trust, answer) = match self.context_for_caller() {
-            Ok(context) => (context.trust.clone(), context.verdict(key, team).map_err(Error::from)),
-            Err(error) => (self.trust()?, Err(error)),
-        };
+        let mut asked = None;
+        let answer = self.ask(Some(key), team, |context| {
+            asked = Some(context.trust.clone());
+            Ok(context.verdict(key, team)?)
+        });
+        let trust = asked.map_or_else(|| self.trust(), Ok)?;
         match answer {
             Err(Error::Stale(why)) => Ok((trust, Err(why))),
             answer => answer.map(|answer| (trust, Ok(answer))),
@@ -93,8 +97,27 @@ impl Device {
     }
 
     /// For a question that an app asks. What the device itself signs needs no bulletin.
-    pub(super) fn context_for_caller(&self) -> Result<AnswerContext<'_>, Error> {
+    fn context_for_caller(&self) -> Result<AnswerContext<'_>, Error> {
         Ok(AnswerContext { news_within: self.1, ..self.answer_context()? })
+    }
+
+    /// Puts an app's question about `key` or `team`. If it is refused, it is put again with the team words of their scopes.
+    pub(super) fn ask<'d, T>(
+        &'d self,
+        key: Option<&Key>,
+        team: Option<&Scope>,
+        mut question: impl FnMut(&AnswerContext<'d>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let context = self.context_for_caller()?;
+        let answer = question(&context);
+        if !matches!(answer, Err(Error::Stale(_))) || self.0.agreements.lock().team_words.is_empty() {
+            return answer;
+        }
+        let mut scopes = Vec::from_iter(team.cloned());
+        for grant in key.map(|key| context.trust.live_grants(key)).transpose()?.iter().flatten() {
+            scopes.extend(context.scope_of_subkeys_sponsor(grant)?);
+        }
+        question(&AnswerContext { news_within: self.1, ..self.context_with_words_about(&scopes)? })
     }
 
     /// For work that reads more than an answer rests on: a second consent, or a handover.
@@ -105,10 +128,15 @@ impl Device {
 
     /// Fails if the device may answer nothing at all.
     pub(in crate::device) fn answer_context(&self) -> Result<AnswerContext<'_>, Error> {
+        self.context_with_words_about(&[])
+    }
+
+    fn context_with_words_about(&self, scopes: &[Scope]) -> Result<AnswerContext<'_>, Error> {
         self.check_process()?;
         // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
         let is_vouched_for = self.0.ledger.seals().is_vouched_for();
         let agreements = self.0.agreements.lock().clone();
+        let agreements = agreements.with_words_about(scopes).unwrap_or(agreements);
         // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
         let (was_caught_up, doubted) = self.store().catching_up();
         // The same goes for the doubts, of which a device that is not well yet may get more.

@@ -1,4 +1,5 @@
 //! Promise 12: refusals are honest.
 
+mod many_teams;
 pub mod peers;
 pub mod refusals;

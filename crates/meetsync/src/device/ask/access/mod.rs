@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::device::{Answer, Device, Error};
 use crate::fact::limits::MAX_REQUEST_BYTES;
 use crate::fact::{Challenge, Fact, FactId, FormatError, Key, Scope, SignError};
+use crate::freshness::AnswerContext;
 use crate::ingest::Obstacle;
 use crate::trust::{Clearance, Grant, Standing, Trust};
 pub(in crate::device) use challenges::Challenges;
@@ -134,7 +135,16 @@ impl Device {
     /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
     /// such as by TLS or SSH.
     pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {
-        let context = self.context_for_caller()?;
+        self.ask(Some(key), Some(team), |context| Self::access_in(context, key, team, need))?
+            .map_err(AccessError::Denied)
+    }
+
+    fn access_in(
+        context: &AnswerContext,
+        key: &Key,
+        team: &Scope,
+        need: Need,
+    ) -> Result<Result<Answer<()>, Denial>, Error> {
         let (answer, otherwise) = match need {
             Need::Member => (context.verdict(key, Some(team)), Denial::NotOnRoster),
             Need::Admin => (context.is_admin(key, team), Denial::NotAdmin),
@@ -144,11 +154,11 @@ impl Device {
                 (member, admin) => (admin.and(member), Denial::NotOnRoster),
             },
         };
-        let Answer { value, witness, age_seconds, unrevoked_as_of } = answer.map_err(Error::from)?;
+        let Answer { value, witness, age_seconds, unrevoked_as_of } = answer?;
         if value {
-            return Ok(Answer { value: (), witness, age_seconds, unrevoked_as_of });
+            return Ok(Ok(Answer { value: (), witness, age_seconds, unrevoked_as_of }));
         }
-        Err(AccessError::Denied(match context.trust.standing(key).map_err(Error::from)? {
+        Ok(Err(match context.trust.standing(key)? {
             Standing::Revoked => Denial::Revoked,
             Standing::CutOff => Denial::CutOff,
             Standing::Unknown => Denial::Unknown,
