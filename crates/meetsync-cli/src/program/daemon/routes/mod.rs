@@ -11,6 +11,7 @@ mod duplicates;
 mod earlier_keys;
 mod facts;
 mod fleet;
+mod heavy;
 mod labelling;
 mod listing;
 mod lists;
@@ -45,6 +46,7 @@ pub fn router(node: Arc<Node>) -> Router {
     router
         .route_layer(middleware::from_fn_with_state(arguments::of(description), arguments::check))
         .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
+        .route_layer(middleware::from_fn_with_state(Arc::new(heavy::HeavyCalls::new()), heavy::limit))
         .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)
         .method_not_allowed_fallback(no_such_endpoint)
