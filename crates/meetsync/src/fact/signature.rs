@@ -8,6 +8,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
 use super::{Key, Signature};
+use crate::platform::right_of_way::give_way;
 
 /// The claim that `key` signed `message`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +27,7 @@ impl Key {
 
 impl Claim {
     pub fn holds(&self) -> bool {
+        give_way();
         self.item().is_some_and(|item| item.verify_single().is_ok())
     }
 
@@ -43,6 +45,7 @@ pub fn all_hold<'a>(claims: impl IntoIterator<Item = &'a Claim>) -> bool {
     let mut transcript = blake3::Hasher::new_derive_key("meetsync 1 batch coefficients");
     let (mut verifier, mut unhashed) = (batch::Verifier::new(), Vec::new());
     for claim in claims {
+        give_way();
         let Some(item) = claim.item() else { return false };
         verifier.queue(item);
         let length = (claim.message.len() as u64).to_be_bytes();

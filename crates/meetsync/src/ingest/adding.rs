@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use itertools::Itertools;
 
 use super::awaited::Source;
+use super::checking::are_urgent;
 use super::commit_builder::{CommitBuilder, FactSource};
 use super::{Cause, Intake, Ledger, Refusal};
 use crate::fact::limits::MAX_CHAIN;
@@ -102,6 +103,8 @@ impl Ledger {
     }
 
     fn add_or_keep(&self, checked: CheckedFacts, are_own: bool, guard: Option<Guard>) -> Result<Vec<Intake>> {
+        let facts = checked.facts.iter().flatten().map(|fact| &**fact);
+        let _claim = are_urgent(facts).then(|| self.store().right_of_way().claim());
         self.without_note(|| self.commit_or_keep(checked, are_own, guard))
     }
 

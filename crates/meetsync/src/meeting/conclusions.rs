@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::exchange::Exchange;
-use super::{Agreement, Host, MeetingFindings, Outcome, Report, SharedRevocations};
+use super::{Agreement, Host, Meeting, MeetingFindings, Outcome, Report, SharedRevocations};
 use crate::fact::Role;
 use crate::store::address::{self, Tier};
 use crate::store::{Generation, Position, Subtree};
@@ -18,6 +18,13 @@ pub struct Conclusions {
     /// to the peer, or a survey unfinished.
     seen: (u64, bool),
     shared: Option<SharedRevocations>,
+}
+
+impl Meeting {
+    pub(crate) fn has_agreed_on_revoked_members(&self) -> bool {
+        let all = Tier::of_mark(Role::Device).span();
+        self.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
+    }
 }
 
 impl Conclusions {

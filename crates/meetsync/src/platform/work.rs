@@ -53,6 +53,7 @@ pub(crate) fn note_read() -> io::Result<()> {
         READS_LEFT.set(Some(left.checked_sub(1).ok_or(io::ErrorKind::WouldBlock)?));
     }
     READS.set(READS.get() + 1);
+    super::right_of_way::give_way();
     Ok(())
 }
 

@@ -16,6 +16,7 @@ use super::error::{Result, StoreError, damaged};
 use super::log::{LogChecksum, Position, Record};
 use super::view::View;
 use crate::fact::Fact;
+use crate::platform::right_of_way::{self, RightOfWay};
 
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
 /// What became of a group, once that is known.
@@ -26,6 +27,10 @@ pub(super) struct Commits {
     /// Held by whoever stages records, or replaces the current view by other means.
     lock: Mutex<()>,
     waiting: AtomicUsize,
+    /// Those of them that have a claim to the right of way.
+    waiting_with_claim: AtomicUsize,
+    claims_served: AtomicUsize,
+    right_of_way: Arc<RightOfWay>,
     /// Those that are not visible yet, oldest first.
     groups: Mutex<VecDeque<Group>>,
     changed: Condvar,
@@ -58,14 +63,27 @@ pub(super) struct Base {
 impl Commits {
     pub fn lock(&self) -> CommitLock<'_> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
-        let lock = self.lock.lock();
+        let lock = self.lock_after_revocations();
         self.waiting.fetch_sub(1, Ordering::Relaxed);
+        lock
+    }
+
+    /// Lets as many revocations go first as wait when its turn comes, and no more, so that a stream keeps nobody out.
+    fn lock_after_revocations(&self) -> CommitLock<'_> {
+        let claims = usize::from(right_of_way::has_claim());
+        self.waiting_with_claim.fetch_add(claims, Ordering::Relaxed);
+        let mut lock = self.lock.lock();
+        let ahead = self.waiting_with_claim.fetch_sub(claims, Ordering::Relaxed);
+        let until = self.claims_served.fetch_add(claims, Ordering::Relaxed) + ahead;
+        while claims == 0 && self.claims_served.load(Ordering::Relaxed) < until {
+            MutexGuard::unlocked_fair(&mut lock, std::thread::yield_now);
+        }
         lock
     }
 
     /// Takes the lock, and waits until no group is left. The current view is then the caller's to replace.
     pub fn pause(&self) -> CommitLock<'_> {
-        let lock = self.lock.lock();
+        let lock = self.lock_after_revocations();
         self.wait_until_visible();
         lock
     }
@@ -123,6 +141,10 @@ impl Group {
 }
 
 impl Store {
+    pub(crate) fn right_of_way(&self) -> &Arc<RightOfWay> {
+        &self.commits.right_of_way
+    }
+
     /// Waits for a group's `outcome`. It calls `write`, unless another of the group's callers calls its own.
     pub(super) fn complete<'a>(
         &'a self,
@@ -276,5 +298,34 @@ impl Drop for Commit<'_> {
         }
         _ = self.outcome.set(result);
         commits.changed.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_revocation_gets_the_lock_ahead_of_commits_that_have_waited_longer() {
+        let (commits, order) = (&Commits::default(), &Mutex::new(Vec::new()));
+        thread::scope(|scope| {
+            let held = commits.lock();
+            for (waiting, is_revocation) in (1..).zip([false, false, true]) {
+                scope.spawn(move || {
+                    let _claim = is_revocation.then(|| commits.right_of_way.claim());
+                    let _lock = commits.lock();
+                    order.lock().push(is_revocation);
+                });
+                let counts =
+                    || [&commits.waiting, &commits.waiting_with_claim].map(|it| it.load(Ordering::Relaxed));
+                while counts() != [waiting, usize::from(is_revocation)] {
+                    thread::yield_now();
+                }
+            }
+            MutexGuard::unlock_fair(held);
+        });
+        assert_eq!(*order.lock(), [true, false, false]);
     }
 }

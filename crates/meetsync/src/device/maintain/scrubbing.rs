@@ -120,15 +120,11 @@ impl Device {
         drop(plan);
         self.0.ledger.home.scrub();
         let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
-        let scrubbed =
-            self.store().check_sectors_aside().and_then(|()| read_part(&view, cursor)).and_then(|next| {
-                self.scrub_plan().cursor = Some(next);
-                if next == cursor {
-                    Ok(())
-                } else {
-                    self.store().write_note(NOTE, &(next, self.clock().date()))
-                }
-            });
+        let read = || self.store().right_of_way().as_bulk(|| read_part(&view, cursor));
+        let scrubbed = self.store().check_sectors_aside().and_then(|()| read()).and_then(|next| {
+            self.scrub_plan().cursor = Some(next);
+            if next == cursor { Ok(()) } else { self.store().write_note(NOTE, &(next, self.clock().date())) }
+        });
         match scrubbed {
             Ok(()) | Err(StoreError::Damaged(_)) => {}
             Err(error) => tracing::warn!(%error, "could not scrub the store, and will try again in an hour"),

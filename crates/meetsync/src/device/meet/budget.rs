@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use super::turns::{Holder, Turns};
 use crate::device::Settings;
 use crate::meeting::{Meeting, Share};
+use crate::platform::right_of_way::{RightOfWay, without_claim};
 use crate::platform::{Clock, Process};
 use crate::store::Subtree;
 
@@ -29,6 +30,7 @@ pub(in crate::device) struct Budget {
     opener: Process,
     max_bytes: usize,
     clock: Arc<dyn Clock>,
+    right_of_way: Arc<RightOfWay>,
     state: Mutex<BudgetState>,
 }
 
@@ -53,6 +55,8 @@ struct Account {
     /// Empty unless the peer is admitted.
     subtree: Subtree,
     bytes: usize,
+    /// The largest of these is added to the budget.
+    extension: usize,
     meeting: Weak<Mutex<Meeting>>,
     wake: Arc<Condvar>,
 }
@@ -88,19 +92,25 @@ pub(super) struct WorkerTurns {
 pub(super) struct WorkerShare<'a>(Option<Turn<'a>>);
 
 impl Budget {
-    pub fn new(settings: &Settings, clock: Arc<dyn Clock>) -> Self {
+    pub fn new(settings: &Settings, clock: Arc<dyn Clock>, right_of_way: Arc<RightOfWay>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
         // A commit mostly waits for the disk, so it should keep no core from checking. One more is for a newcomer.
         let turns = [max_turns, max_turns + 2].map(Turns::new);
         let state = BudgetState { accounts: BTreeMap::new(), last_id: 0, turns };
-        Self { opener: Process::current(), max_bytes, clock, state: Mutex::new(state) }
+        Self { opener: Process::current(), max_bytes, clock, right_of_way, state: Mutex::new(state) }
     }
 
     pub fn register(self: &Arc<Self>, meeting: Meeting) -> BudgetedMeeting {
         let (meeting, mut state) = (Arc::new(Mutex::new(meeting)), self.state.lock());
         let (id, subtree) = (state.next_id(), Subtree::default());
-        let account = Account { subtree, bytes: 0, meeting: Arc::downgrade(&meeting), wake: Arc::default() };
+        let account = Account {
+            subtree,
+            bytes: 0,
+            extension: 0,
+            meeting: Arc::downgrade(&meeting),
+            wake: Arc::default(),
+        };
         state.accounts.insert(id, account);
         BudgetedMeeting { budget: self.clone(), id, meeting }
     }
@@ -112,8 +122,12 @@ impl Budget {
         let Some(Account { subtree, wake, .. }) = accounts.get(&meeting) else { return false };
         turns[kind as usize].ask(holder, subtree, wake, now);
         let is_running = |state: &BudgetState| state.accounts.contains_key(&meeting);
-        wake.clone()
-            .wait_while(&mut state, |state| is_running(state) && !state.turns(kind).is_held_by(holder));
+        let must_wait = |state: &mut BudgetState| is_running(state) && !state.turns(kind).is_held_by(holder);
+        let wake = wake.clone();
+        if must_wait(&mut state) {
+            // Bulk work may have the turns.
+            without_claim(|| wake.wait_while(&mut state, must_wait));
+        }
         is_running(&state)
     }
 
@@ -130,8 +144,10 @@ impl BudgetedMeeting {
         let (mut meeting, turn) = (self.meeting.lock(), (!has_turn).then(|| self.turn()));
         // The app's bytes, and a decrypted copy.
         let may_start = self.reserve(2 * input_bytes) && turn.as_ref().is_none_or(Turn::take);
+        // The announcements cross before the peer is admitted.
+        let claim = (!meeting.is_admitted()).then(|| self.budget.right_of_way.claim());
         let result = may_start.then(|| work(&mut meeting));
-        drop(turn);
+        drop((claim, turn));
         if !self.hold(meeting.subtree(), meeting.memory_bytes()) {
             meeting.give_up_memory();
         }
@@ -144,6 +160,12 @@ impl BudgetedMeeting {
         // If the meeting is cut meanwhile, its next work finds that out.
         self.budget.take_turn(Kind::Link, turn.holder);
         turn
+    }
+
+    pub(super) fn extend(&self, bytes: usize) {
+        if let Some(account) = self.budget.state.lock().accounts.get_mut(&self.id) {
+            account.extension = bytes;
+        }
     }
 
     pub(super) fn worker_turns(&self) -> WorkerTurns {
@@ -213,7 +235,7 @@ impl Share for BudgetedMeeting {
         account.subtree = subtree;
         let mut cut = Vec::new();
         while has_grown
-            && state.accounts.values().map(|account| account.bytes).sum::<usize>() > self.budget.max_bytes
+            && state.holds_more_than(self.budget.max_bytes)
             && let Some(id) = state.largest()
             && let Some(account) = state.cut(id)
         {
@@ -252,6 +274,11 @@ impl BudgetState {
 
     fn turns(&mut self, kind: Kind) -> &mut Turns {
         &mut self.turns[kind as usize]
+    }
+
+    fn holds_more_than(&self, max_bytes: usize) -> bool {
+        let held: usize = self.accounts.values().map(|account| account.bytes).sum();
+        held > max_bytes && self.accounts.values().all(|account| held - max_bytes > account.extension)
     }
 
     /// Wakes all of the meeting's threads. The one that serves its link holds the lock that the cutter waits for.
@@ -308,10 +335,19 @@ mod tests {
 
     #[test]
     fn a_meeting_that_is_cut_leaves_none_of_its_threads_waiting_for_a_turn() {
-        let budget = &Budget::new(&Settings::default(), Platform::on(Arc::<MemoryDisk>::default()).clock);
+        let budget = &Budget::new(
+            &Settings::default(),
+            Platform::on(Arc::<MemoryDisk>::default()).clock,
+            Arc::default(),
+        );
         let wake = Arc::<Condvar>::default();
-        let account =
-            Account { subtree: Subtree::default(), bytes: 0, meeting: Weak::new(), wake: wake.clone() };
+        let account = Account {
+            subtree: Subtree::default(),
+            bytes: 0,
+            extension: 0,
+            meeting: Weak::new(),
+            wake: wake.clone(),
+        };
         budget.state.lock().turns = [0, 0].map(Turns::new);
         budget.state.lock().accounts.insert(1, account);
         std::thread::scope(|scope| {

@@ -4,6 +4,7 @@ pub(super) mod briefing;
 pub(super) mod budget;
 mod called_full;
 mod catching_up;
+mod crowd;
 pub(super) mod datagram;
 pub(super) mod reach;
 mod recording;
