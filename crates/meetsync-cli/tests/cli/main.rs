@@ -6,6 +6,7 @@ mod advice;
 mod agreement;
 mod allowances;
 mod api;
+mod bad_day;
 mod bad_input;
 mod batches;
 mod confirming;

@@ -60,11 +60,14 @@ impl<Origin: Copy + Eq + Hash, Entry> FairCap<Origin, Entry> {
         candidates.first().copied()
     }
 
-    /// Gives an entry's place to another, which counts as the newest of that origin.
-    pub fn replace(&mut self, is_leaving: impl Fn(&Entry) -> bool, entry: Entry) {
-        let Some(index) = self.entries.iter().position(|(_, entry)| is_leaving(entry)) else { return };
-        let (origin, _) = self.entries.remove(index);
-        self.entries.push((origin, entry));
+    /// Those of the entries, oldest first.
+    pub fn origins(&self) -> impl Iterator<Item = &[Origin]> {
+        self.entries.iter().map(|(origin, _)| &origin[..])
+    }
+
+    /// Takes out the entry at that place among the [origins](Self::origins).
+    pub fn take(&mut self, index: usize) -> (Vec<Origin>, Entry) {
+        self.entries.remove(index)
     }
 
     pub fn leave(&mut self, is_leaving: impl Fn(&Entry) -> bool) {

@@ -32,6 +32,16 @@ pub struct Limits {
     pub bytes: Option<u64>,
 }
 
+/// How far a meeting had got after its last step.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// When this device had answered the peer's first words.
+    pub answered_at: Option<Instant>,
+    /// Both ways.
+    pub bytes: u64,
+    pub may_lack_revocations: bool,
+}
+
 pub struct Link {
     /// Non-blocking.
     stream: Socket,
@@ -40,6 +50,7 @@ pub struct Link {
     side: Side,
     up_since: Instant,
     so_far: Mutex<Option<Report>>,
+    pub(super) progress: Mutex<Progress>,
     is_interrupted: AtomicBool,
     has_stalled: AtomicBool,
 }
@@ -59,6 +70,7 @@ impl Link {
             side,
             up_since: Instant::now(),
             so_far: Mutex::default(),
+            progress: Mutex::default(),
             is_interrupted: AtomicBool::new(false),
             has_stalled: AtomicBool::new(false),
         }
@@ -81,6 +93,15 @@ impl Link {
     pub fn describe(&self) -> Option<OpenMeeting> {
         let report = self.so_far.lock().clone().filter(|report| report.peer.is_some())?;
         Some(OpenMeeting { address: self.address.clone(), dialed: self.side == Side::Dialer, report })
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    /// Whether the peer has said something that this device has not got round to yet.
+    pub fn has_unread(&self) -> bool {
+        recv(&self.stream, &mut [0], RecvFlags::PEEK).is_ok_and(|(length, _)| length > 0)
     }
 
     pub fn has_heard_anything(&self) -> bool {
@@ -124,7 +145,12 @@ impl Link {
     }
 
     /// Moves bytes both ways until the session is over, the link goes, or a limit is reached.
-    pub fn carry(&self, session: Session, limits: Limits, on_admit: impl FnOnce(Vec<Key>)) -> Report {
+    pub fn carry(
+        &self,
+        session: Session,
+        limits: Limits,
+        on_admit: impl FnOnce(&Session, Vec<Key>),
+    ) -> Report {
         let mut on_admit = Some(on_admit);
         let (mut bytes_heard, mut last_heard) = (0, Instant::now());
         let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
@@ -132,12 +158,17 @@ impl Link {
             if let Some(chain) = session.peer_chain()
                 && let Some(on_admit) = on_admit.take()
             {
-                on_admit(chain);
+                on_admit(session, chain);
             }
             let report = session.report();
             if report.bytes_received > bytes_heard {
                 (bytes_heard, last_heard) = (report.bytes_received, Instant::now());
             }
+            *self.progress.lock() = Progress {
+                answered_at: self.progress().answered_at.or((bytes_heard > 0).then_some(last_heard)),
+                bytes: report.bytes_received + report.bytes_sent,
+                may_lack_revocations: session.may_lack_revocations(),
+            };
             *self.so_far.lock() = Some(report);
         };
         let driver = Driver::new(session, limit).with_byte_limit(limits.bytes);

@@ -5,6 +5,8 @@
 //!
 //! Some of the places are **open** to any caller, for as long as its meeting lasts. The others are **shared**: they go
 //! round among callers whose first words have arrived whole. So nobody is cut for another before its announcement is read.
+//!
+//! It also ends the [displaced](super::displaced) meetings that have had their time.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -16,19 +18,20 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::displaced::Displaced;
 use super::fair_cap::FairCap;
 use super::link::Link;
 use crate::daemon::descriptors;
 
 const OPEN_PLACES: usize = 64;
-/// With the open ones, more than the crowd that a depot is built for. So none of that crowd is cut for another.
 const SHARED_PLACES: usize = 192;
-/// Ten times the crowd that a depot is built for.
+/// Four times the crowd that a depot is built for.
 pub const MAX_WAITING: usize = 2048;
-/// No caller loses its place sooner. It is enough for a handshake on a poor link.
+/// No caller loses its place sooner after it was answered. It is enough for a handshake on a poor link.
 const LEAST_STAY: Duration = Duration::from_secs(1);
-/// How long a meeting that has lost its place to a newer one may go on. Its revocations cross first.
-const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
+/// Until then, a caller also keeps its place while it is this device that is slow.
+const LONGEST_STAY: Duration = Duration::from_secs(10);
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// A dialer speaks at once.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
@@ -39,8 +42,7 @@ pub struct Lobby {
     waiting: Mutex<FairCap<Origin, Caller>>,
     open: Mutex<Vec<Arc<Link>>>,
     shared: Mutex<FairCap<Origin, (Arc<Link>, Instant)>>,
-    /// Those in a place that have been displaced from the meetings, and when each is cut. The earliest is first.
-    leaving: Mutex<Vec<(Arc<Link>, Instant)>>,
+    leaving: Mutex<Vec<Displaced>>,
     changed: Notify,
 }
 
@@ -104,34 +106,35 @@ impl Lobby {
     pub fn leave(&self, link: &Arc<Link>) {
         self.open.lock().retain(|other| other != link);
         self.shared.lock().leave(|(other, _)| other == link);
-        self.leaving.lock().retain(|(other, _)| other != link);
+        self.leaving.lock().retain(|other| other.link != *link);
         self.changed.notify_one();
     }
 
-    /// Gives the place of a caller that has been admitted to the meeting that it displaces. So in a crowd, callers do
-    /// not cut each other before anything has crossed, and there are no more threads than places.
-    pub fn swap(&self, admitted: &Arc<Link>, displaced: Arc<Link>) {
-        let (mut open, mut shared) = (self.open.lock(), self.shared.lock());
-        if let Some(place) = open.iter_mut().find(|link| *link == admitted) {
-            *place = displaced.clone();
-        } else {
-            shared.replace(|(link, _)| link == admitted, (displaced.clone(), Instant::now()));
-        }
-        self.leaving.lock().push((displaced, Instant::now() + TIME_TO_LEAVE));
+    /// How many have a place or wait for one.
+    pub fn callers(&self) -> usize {
+        let waiting = self.waiting.lock().entries().count();
+        let open = self.open.lock().len();
+        waiting + open + self.shared.lock().entries().count()
+    }
+
+    /// A meeting has lost its place to a newer one.
+    pub fn displace(&self, link: Arc<Link>) {
+        self.leaving.lock().push(Displaced::new(link, Instant::now()));
         self.changed.notify_one();
     }
 
     /// Returns when the next is to be cut.
     fn cut_lingering(&self) -> Option<Instant> {
-        let mut leaving = self.leaving.lock();
-        leaving.extract_if(.., |(_, until)| *until <= Instant::now()).for_each(|(link, _)| link.interrupt());
-        leaving.first().map(|(_, until)| *until)
+        let (mut leaving, now) = (self.leaving.lock(), Instant::now());
+        leaving.extract_if(.., |one| one.has_had_its_time(now)).for_each(|one| one.link.interrupt());
+        leaving.iter().map(|one| one.until).min()
     }
 
     pub fn cut_all(&self) {
         self.waiting.lock().entries().for_each(|caller| caller.link.cut());
         self.open.lock().iter().for_each(|link| link.cut());
         self.shared.lock().entries().for_each(|(link, _)| link.cut());
+        self.leaving.lock().iter().for_each(|one| one.link.cut());
     }
 
     fn give_place(&self) -> Option<Caller> {
@@ -157,8 +160,14 @@ impl Lobby {
             return None;
         }
         let (link, since) = shared.next_to_go()?;
-        if since.elapsed() < LEAST_STAY {
-            return Some(*since + LEAST_STAY);
+        let answered_at = link.progress().answered_at.map(Instant::from_std);
+        let stays_until = answered_at.map_or(*since, |at| at.max(*since)) + LEAST_STAY;
+        if since.elapsed() < LONGEST_STAY {
+            if Instant::now() < stays_until {
+                return Some(stays_until);
+            } else if answered_at.is_none() || link.has_unread() {
+                return Some(Instant::now() + LOOK_AGAIN);
+            }
         }
         link.cut();
         None

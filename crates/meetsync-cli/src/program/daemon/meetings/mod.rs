@@ -1,9 +1,11 @@
 //! Meetings over sockets, each on a thread of its own. The library shares out the memory and the processor.
 
 mod connecting;
+mod displaced;
 mod fair_cap;
 mod link;
 mod lobby;
+mod queue;
 mod segments;
 mod turns;
 
@@ -17,7 +19,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::transport::Schedule;
-use meetsync::{Report, Side};
+use meetsync::{Report, Session, Side};
 use meetsync_cli::Address;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting, ProblemKind};
 use parking_lot::Mutex;
@@ -25,17 +27,25 @@ use socket2::Socket;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
-use super::Node;
+use super::{Node, descriptors};
 pub use connecting::resolve;
 use fair_cap::FairCap;
 use link::Link;
 pub use link::{Limits, STALL};
 pub use lobby::MAX_WAITING;
 use lobby::{Caller, Lobby};
+use queue::Queue;
 use segments::{StalledCalls, StalledHosts};
 use turns::{Turn, Turns};
 
 const MEETINGS_REMEMBERED: usize = 100;
+/// So many callers are served beyond `max_meetings`, each in the place of a meeting that is then to end soon.
+const FURTHER_PLACES: usize = 64;
+/// More than the crowd that a depot is built for.
+const MOST_IN_QUEUE: usize = 512;
+/// Among more than `max_meetings` callers, each adds this to the meetings' memory. It is enough for a crate of 500.
+const BYTES_WHILE_SERVED: usize = 1 << 20;
+const BYTES_WHILE_WAITING: usize = 128 << 10;
 const CALLS_CURE: &str =
     "Raise the daemon's limits on open files, threads or memory, or lower `max_meetings`.";
 
@@ -43,6 +53,8 @@ const CALLS_CURE: &str =
 /// stop none that this device dials.
 pub struct Meetings {
     strangers: Arc<Lobby>,
+    max_meetings: usize,
+    queue: Queue<Arc<Link>>,
     admitted: Mutex<FairCap<Key, Arc<Link>>>,
     dialed: Mutex<Vec<(Dialed, Arc<Link>)>>,
     dial_turns: Turns,
@@ -56,6 +68,12 @@ impl Meetings {
     pub fn new(max_meetings: NonZeroUsize) -> Self {
         Self {
             strangers: Arc::new(Lobby::new()),
+            max_meetings: max_meetings.get(),
+            // Each meeting takes three descriptors.
+            queue: Queue::new(
+                max_meetings.get().saturating_add(FURTHER_PLACES),
+                MOST_IN_QUEUE.min(descriptors::limit() / 24),
+            ),
             admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Turns::new(max_meetings),
@@ -90,6 +108,7 @@ impl Meetings {
 
     pub fn cut_all(&self) {
         self.strangers.cut_all();
+        self.queue.waiting().iter().for_each(|link| link.cut());
         self.admitted.lock().entries().for_each(|link| link.cut());
         self.dialed.lock().iter().for_each(|(_, link)| link.cut());
     }
@@ -103,14 +122,30 @@ impl Meetings {
         }
     }
 
-    fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
-        // It stays locked, so that a displaced meeting which ends just now gives up its new place too.
+    fn memory_for_crowd(&self) -> usize {
+        let [served, waiting] = self.queue.callers();
+        // The first of a crowd are at work before the rest have been admitted.
+        let newcomers = self.strangers.callers();
+        if served > self.max_meetings || served + newcomers >= self.max_meetings.saturating_mul(2) {
+            served * BYTES_WHILE_SERVED + waiting * BYTES_WHILE_WAITING
+        } else {
+            0
+        }
+    }
+
+    /// It returns once the caller is to be served, or has been cut.
+    fn admit(&self, link: &Arc<Link>, session: &Session, chain: Vec<Key>) {
+        self.strangers.leave(link);
+        session.extend_memory(self.memory_for_crowd());
+        if !self.queue.wait_for_place(chain.clone(), link) {
+            return link.interrupt();
+        }
+        session.extend_memory(self.memory_for_crowd());
+        // It stays locked, so that a displaced meeting which ends just now is not left among those that are leaving.
         let mut admitted = self.admitted.lock();
         if let Some(displaced) = admitted.enter(chain, link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one soon");
-            self.strangers.swap(link, displaced);
-        } else {
-            self.strangers.leave(link);
+            self.strangers.displace(displaced);
         }
     }
 }
@@ -127,6 +162,7 @@ impl Drop for Registration {
         self.link.cut();
         meetings.admitted.lock().leave(|link| *link == self.link);
         meetings.strangers.leave(&self.link);
+        meetings.queue.leave(&self.link);
         meetings.dialed.lock().retain(|(_, link)| *link != self.link);
     }
 }
@@ -162,7 +198,8 @@ pub async fn meet_callers(node: Arc<Node>) {
             let _ended = ended;
             let Registration { node, link } = &registration;
             // A failure is among the device's problems.
-            _ = run_meeting(node, link, Limits::default(), |chain| node.meetings.admit(link, chain));
+            let admit = |session: &Session, chain| node.meetings.admit(link, session, chain);
+            _ = run_meeting(node, link, Limits::default(), admit);
         });
         if started.is_err() {
             node.problems.track(
@@ -291,7 +328,7 @@ async fn meet_dialed(
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
     spawn(move || {
-        let admit = |chain: Vec<Key>| {
+        let admit = |_: &Session, chain: Vec<Key>| {
             dialed.tell_schedule(&meeting, |schedule| schedule.admitted(link.address()));
             if matches!(dialed, Dialed::Heard) {
                 keep_one_meeting(&meeting, &link, chain.last());
@@ -323,7 +360,7 @@ fn run_meeting(
     node: &Node,
     link: &Link,
     limits: Limits,
-    on_admit: impl FnOnce(Vec<Key>),
+    on_admit: impl FnOnce(&Session, Vec<Key>),
 ) -> Result<Report, meetsync::Error> {
     let session = node.device.meet(link.side());
     let cure = "See to that cause. This ends with the next meeting that begins.";

@@ -1,0 +1,89 @@
+//! A depot with more callers than places, and with more heavy calls than turns.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Barrier};
+use std::thread;
+
+use itertools::Itertools;
+use meetsync::fact::Role;
+use meetsync::platform::MemoryDisk;
+use meetsync::transport::Driver;
+use meetsync::{Identity, Outcome, Platform, Settings, Side, Standing};
+use meetsync_cli::Config;
+
+use crate::harness::Device;
+
+/// More than the one meeting and the 256 places for new callers. None goes on until the depot has admitted each.
+#[test]
+fn no_caller_of_a_crowd_is_cut_for_another() {
+    const CALLERS: usize = 270;
+    let depot = Device::founder();
+    depot.configure(Config { max_meetings: 1.try_into().unwrap(), ..Config::default() });
+    let (root, members_secret) = (depot.as_member(), depot.folder().identity().unwrap().members_secret);
+    let (daemon, phone) = (depot.serve(), root.enroll("phone", Role::Device, "north"));
+    let lost = (0..8).map(|number| root.enroll(&number.to_string(), Role::Device, "north")).collect_vec();
+    let enrollments = lost.iter().chain([&phone]).map(|one| one.enrollment()).collect_vec();
+    let revocations = lost.iter().map(|one| root.revoke(one));
+    depot.client().add_facts(&enrollments.iter().cloned().chain(revocations).collect_vec()).unwrap();
+
+    let [all_ready, all_admitted] = [(); 2].map(|()| Barrier::new(CALLERS));
+    let call = || {
+        let identity = Identity { members_secret: members_secret.clone(), ..phone.identity() };
+        let platform = Platform::on(Arc::<MemoryDisk>::default());
+        let caller = meetsync::Device::join(platform, identity, Settings::default()).unwrap();
+        all_ready.wait();
+        let (link, mut all_admitted) = (TcpStream::connect(&daemon.address).unwrap(), Some(&all_admitted));
+        let mut was_admitted = false;
+        link.set_nonblocking(true).unwrap();
+        let report = Driver::new(caller.meet(Side::Dialer).unwrap(), None).run(link, |session| {
+            // By its next step it has sent what the depot needs to admit it.
+            all_admitted
+                .take_if(|_| std::mem::replace(&mut was_admitted, session.is_admitted()))
+                .map(Barrier::wait);
+        });
+        all_admitted.map(Barrier::wait);
+        assert_eq!(report.outcome, Outcome::Complete, "{report:?}");
+        assert!(
+            lost.iter().all(|one| caller.trust().unwrap().standing(&one.key()).unwrap() == Standing::Revoked)
+        );
+    };
+    thread::scope(|scope| (0..CALLERS).for_each(|_| drop(scope.spawn(call))));
+}
+
+fn request(depot: &Device, head: &str) -> UnixStream {
+    let mut client = UnixStream::connect(depot.folder().socket()).unwrap();
+    write!(client, "{head}\r\nHost: depot\r\nConnection: close\r\n\r\n").unwrap();
+    client
+}
+
+fn is_ok(mut client: UnixStream) -> bool {
+    let mut reply = Vec::new();
+    client.read_to_end(&mut reply).unwrap();
+    reply.starts_with(b"HTTP/1.1 200")
+}
+
+#[test]
+fn heavy_calls_take_turns_and_clients_that_stall_hold_up_nobody() {
+    let depot = Device::founder();
+    let (root, daemon) = (depot.as_member(), depot.serve());
+    let tablets =
+        (0..600).map(|number| root.enroll(&number.to_string(), Role::Device, "north")).collect_vec();
+    depot.client().add_facts(&tablets.iter().map(|one| one.enrollment()).collect_vec()).unwrap();
+
+    let without_body = |head| (0..8).map(|_| request(&depot, head)).collect_vec();
+    let _stalled = [
+        "GET /v1/export HTTP/1.1\r\nContent-Length: 2",
+        "POST /v1/facts HTTP/1.1\r\nContent-Length: 9999999",
+    ]
+    .map(without_body);
+    let unread = (0..100).map(|_| request(&depot, "GET /v1/export HTTP/1.1")).collect_vec();
+    depot.client().add_facts(&[root.revoke(&tablets[0])]).unwrap();
+    assert!(is_ok(request(&depot, "GET /v1/export HTTP/1.1")));
+    // A thread of the pool outlives its call by 10 s.
+    if let Ok(threads) = std::fs::read_dir(format!("/proc/{}/task", daemon.pid())) {
+        assert!(threads.count() < 30);
+    }
+    assert!(unread.into_iter().all(is_ok));
+}
