@@ -69,6 +69,8 @@ MEETINGS = [
     Figure("cost-30.cpu-ms", "30 facts, CPU ms of both sides", 2, 14),
     Figure("cost-30.syncs", "30 facts, fsyncs", 1, 6),
     Figure("depot.rate", "a depot's core, meetings a second", None, 80, more_is_better=True),
+    Figure("bad-day.s", "500 revocations from one depot to 500 callers, s", None, 10),
+    Figure("bad-day.api-ms", "the slowest 1% of that depot's API meanwhile, ms", None, 50),
     Figure("airtime.percent", "one live thief's share of a small fleet's airtime, %", None, 5),
     Figure("week.s", "a week's backlog, s", 1.1, 3),
     Figure("week-flash.s", "a week's backlog on a phone's flash, s", 1.1, 4),

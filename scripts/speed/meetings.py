@@ -25,11 +25,14 @@ class Row:
     fsync_ms: int = 0
     # A line for the devices' config.toml.
     setting: str | None = None
+    facts: int | None = None
 
 
 def cost(facts: int) -> dict[str, str]:
     return {"CPU ms": f"cost-{facts}.cpu-ms", "syncs": f"cost-{facts}.syncs"}
 
+
+BAD_DAY = {"seconds until all have the revocations": "bad-day.s", "slowest 1% of the API, ms": "bad-day.api-ms"}
 
 # A round's rows run side by side, each on cores of its own. They share a disk, so the first round has only light ones.
 ROUNDS = [
@@ -59,9 +62,10 @@ ROUNDS = [
         "keys-25-long-flight": Row("keys-25", 8, (300, 4), (60, 2), setting="long_first_flight = true"),
         "keys-200-long-flight": Row("keys-200", 6, (300, 4), (40, 2), setting="long_first_flight = true"),
     },
+    {"bad-day": Row("bad-day", 32, (1, 500), (1, 150), BAD_DAY, facts=100_000)},
 ]
 ROWS = {name: row for rows in ROUNDS for name, row in rows.items()}
-USUAL = [name for rows in ROUNDS[:-1] for name in rows]
+USUAL = [name for rows in ROUNDS[:-2] for name in rows]
 # The figures of the lab that the summary shows beside those with a target.
 BESIDE = {
     "median": "median {}",
@@ -72,6 +76,8 @@ BESIDE = {
     "own cores in use, %": "cores {}% full",
     "CPU ms a meeting": "{} ms each",
     "core in use, %": "core {}% full",
+    "cut while lacking a revocation": "{} cut too soon",
+    "seconds with a kill at the peak": "{} s with a kill",
     "honest facts delivered, % of a quiet fleet's": "honest facts {}%",
 }
 # These are shown unless they are 0.
@@ -103,6 +109,7 @@ class Setting:
             pairs = max(1, min(pairs, len(stage.cores) // 4))
         flash = ["--fsync-ms", row.fsync_ms] if row.fsync_ms else []
         more = [*flash, *(["--setting", row.setting] if row.setting else [])]
+        more += ["--facts", row.facts] if row.facts else []
         figures = self.bench(stage, row.name, "--meetings", self.meetings or meetings, "--pairs", pairs, *more)
         if row.figures:
             yield from ((ours, figures[theirs]) for theirs, ours in row.figures.items())

@@ -1,6 +1,7 @@
 //! Meetings on the standard link, between any two builds. `scripts/speed meetings` runs all rows, and has their targets.
 
 mod airtime;
+mod bad_day;
 mod busy;
 mod checks;
 mod cost;
@@ -41,8 +42,8 @@ pub struct Args {
     /// How many meetings are measured. For `airtime` those of each device, and for `depot` the seconds
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..))]
     meetings: u16,
-    /// How many pairs meet side by side. For `depot`, how many peers call at once
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=300))]
+    /// How many pairs meet side by side. For `depot` and `bad-day`, how many peers call at once
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pairs: u16,
     /// A further line for the config.toml of each device of this release
     #[arg(long, value_name = "LINE")]
@@ -81,6 +82,8 @@ enum Row {
     Cost30,
     /// Meetings a second for a depot's one core
     Depot,
+    /// Seconds until a depot of four cores has handed 500 revocations to all who call at once
+    BadDay,
     /// One live thief's share of a small fleet's airtime
     Airtime,
 }
@@ -125,6 +128,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
         Row::Cost150 => cost::measure(stage, ground, [150, 150])?,
         Row::Cost30 => cost::measure(stage, ground, [30, 0])?,
         Row::Depot => depot::measure(stage, ground)?,
+        Row::BadDay => bad_day::measure(stage, ground)?,
         Row::Airtime => airtime::measure(stage, ground)?,
     };
     let mut table = Table::new("Meetings on the standard link.", ["figure", "value"]);
