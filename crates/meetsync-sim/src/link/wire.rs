@@ -25,6 +25,7 @@ pub fn carrying(facts: &[Vec<u8>]) -> [Message; 7] {
             latest: packed.clone().into(),
             count: 0,
             cells: Default::default(),
+            tally: None,
         }),
         Message::Latest(packed.into()),
         Message::Revocation(last()),

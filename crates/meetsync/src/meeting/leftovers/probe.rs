@@ -194,7 +194,7 @@ pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
 }
 
 /// The first mark of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
-fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
+pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
     let slots = revoking
         .fact
         .revoked_key()

@@ -18,7 +18,7 @@ use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{Span, Spans, Tier};
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{Position, Subtree, View};
+use crate::store::{Subtree, TOGETHER_BYTES, View};
 
 /// The number of the optional message.
 pub const NUMBER: u8 = 72;
@@ -28,8 +28,6 @@ const SAMPLED: usize = 32;
 const PROBED: usize = 32;
 /// How many of the crowds' latest keys are named in any case.
 const NAMED: usize = 16;
-/// A revocation that lies this close to its key's enrollment in the log came together with it.
-const TOGETHER_BYTES: Position = 4 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Apart {
@@ -43,6 +41,11 @@ impl Apart {
         let mut sketch = view.sum(&Tier::RevokedMembers.span(), &Sketch::empty(ANNOUNCED_CELLS))?;
         sketch.subtract(&sketch_of(view, &crowds)?);
         Ok(Self { crowds: List(crowds), cells: sketch.to_bytes().into() })
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let crowd = |crowd: &Subtree| size_of::<Subtree>() + size_of_val(&crowd[..]);
+        self.cells.len() + self.crowds.0.iter().map(crowd).sum::<usize>()
     }
 
     /// How the marks differ outside its crowds, if its sketch shows that.

@@ -5,36 +5,53 @@
 //! a sketch from which the other can tell what more to push once the handshake is done (`reply.rs`). This is only a
 //! shortcut: reconciliation finds whatever it misses.
 
+use super::tally;
 use crate::fact::{Fact, Key};
 use crate::ingest::Delivery;
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, ANNOUNCED_REVOCATIONS_BYTES, EAGER_BYTES_EACH, MAX_EAGER_REVOCATIONS,
+    PADDED_ANNOUNCEMENT_BYTES,
 };
 use crate::meeting::message::{Announcement, Message};
 use crate::meeting::transfer::{Groups, Packed, Packer, Unpacker};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{self, Position, Record, View};
+use crate::store::{self, Position, Record, Tally, View};
 use crate::trust::Standing;
 
 /// The size of a usual revocation whose date is close to that of the one before.
 const LEAST_PACKED_BYTES: usize = 70;
 
 /// What this side's announcement has told the peer.
+#[derive(Default)]
 pub struct Announced {
     pub(super) keys: Vec<Key>,
     pub(super) count: u32,
+    pub(super) tally: Option<Tally>,
     pub(super) log_end: Position,
 }
 
 /// This side's announcement, for link-up.
 pub fn announce(view: &View) -> store::Result<(Announcement, Announced)> {
     let marks = Tier::RevokedMembers.span();
-    let (latest, keys) = pack(view, view.recently_revoked()?, ANNOUNCED_REVOCATIONS_BYTES)?;
     let count = view.sum(&marks, &Counts::default())?.count.try_into().unwrap_or(u32::MAX);
     let cells = view.sum(&marks, &Sketch::empty(ANNOUNCED_CELLS))?.to_bytes().into();
-    Ok((Announcement { latest: latest.into(), count, cells }, Announced { keys, count, log_end: view.end() }))
+    // Five revocations of unusual size leave no room for the tally. It matters more than the fifth only beside a flood.
+    let beside_tally = PADDED_ANNOUNCEMENT_BYTES - size_without_revocations(count);
+    let tally = view.tally();
+    let room =
+        if tally.is_some_and(|tally| tally.is_flooded) { beside_tally } else { ANNOUNCED_REVOCATIONS_BYTES };
+    let (latest, keys) = pack(view, view.recently_revoked()?, room)?;
+    let tally = tally.filter(|_| latest.len() <= beside_tally);
+    let announcement = Announcement { latest: latest.into(), count, cells, tally };
+    Ok((announcement, Announced { keys, count, tally, log_end: view.end() }))
+}
+
+/// The message's number, two lengths, the `count`, the sketch and the tally.
+fn size_without_revocations(count: u32) -> usize {
+    let count_bytes = count.max(1).ilog2() as usize / 7 + 1;
+    1 + 2 * 2 + count_bytes + ANNOUNCED_CELLS * Sketch::CELL_BYTES + tally::BYTES
 }
 
 /// The accepted revocations of as many of `keys` as fit, and which those are.

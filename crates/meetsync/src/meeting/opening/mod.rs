@@ -12,3 +12,4 @@ pub(super) mod hearsay;
 pub(super) mod own_standing;
 pub(super) mod reply;
 mod rewind;
+pub(super) mod tally;

@@ -5,6 +5,11 @@
 //! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that
 //! it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name its own.
 //! Where the difference seems to lie in a few subtrees, a sketch without those comes before any names (`crowds.rs`).
+//!
+//! Beside a flood all that takes round trips, so what the peer's tally shows it to lack goes first
+//! (`store/lookups/crowds.rs`). A tally is no proof, and the rest follows all the same.
+
+use std::collections::HashSet;
 
 use itertools::Itertools;
 
@@ -12,9 +17,10 @@ use super::crowds::{self, Apart};
 use super::eager::{self, Announced};
 use crate::fact::Key;
 use crate::meeting::codec::{ShortId, short};
-use crate::meeting::leftovers::probe::trusted_among;
+use crate::meeting::leftovers::probe::{first_mark, trusted_among};
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
+    PUSHED_BY_TALLY, PUSHED_FOR_EACH_TALLIED,
 };
 use crate::meeting::message::{Announcement, Message};
 use crate::meeting::parameters::Parameters;
@@ -23,7 +29,7 @@ use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::address::{self, Tier};
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{EnrollmentFilter, Item, Position, Subtree, View};
+use crate::store::{EnrollmentFilter, Item, Position, Subtree, Tally, View};
 
 #[derive(Default)]
 pub struct Replier {
@@ -42,6 +48,12 @@ pub struct Replier {
     awaits_sketch: Option<Openings>,
     has_sent_sketch: bool,
     has_heard_sketch: bool,
+    /// The marks that were pushed by the peer's tally, by their positions.
+    pushed: HashSet<Position>,
+    /// The rest of the reply, which waits until those have left.
+    unfinished: Option<Unfinished>,
+    /// The peer's second sketch, if it has come meanwhile.
+    unanswered_sketch: Option<Apart>,
 }
 
 /// What to send, in this order.
@@ -68,11 +80,22 @@ struct Guessed {
     has_peer_news: bool,
 }
 
+/// What is known once the peer's sketch has failed to decode.
+struct Unfinished {
+    openings: Openings,
+    guessed: Option<Guessed>,
+    goes_second: bool,
+    /// A second sketch is due, if there are crowds.
+    tries_crowds: bool,
+}
+
 /// What the two sides have told each other so far.
 struct Openings {
     mine: Announced,
     their_count: u32,
     their_sketch: Sketch,
+    /// Only beside a flood.
+    their_tally: Option<Tally>,
     /// Where the log ended when the peer's was answered.
     replied_at: Position,
 }
@@ -81,7 +104,7 @@ impl Replier {
     /// Whether revocations are about to cross in answer to a probe, so that the first questions should still wait.
     pub fn is_under_way(&mut self, is_own_probe_acknowledged: bool) -> bool {
         self.awaits_answers &= !is_own_probe_acknowledged;
-        self.awaits_probe || self.awaits_answers
+        self.awaits_probe || self.awaits_answers || self.is_unfinished()
     }
 
     /// Returns the marks that may now be sent.
@@ -93,6 +116,8 @@ impl Replier {
     pub fn memory_bytes(&self) -> usize {
         self.held_back.iter().map(|mark| size_of::<Item>() + mark.address.len()).sum::<usize>()
             + self.postponed.as_ref().map_or(0, |(_, recent)| size_of_val(&recent[..]))
+            + self.unanswered_sketch.as_ref().map_or(0, Apart::memory_bytes)
+            + self.pushed.capacity() * size_of::<Position>()
     }
 
     /// `mine` is `None` if this side has announced nothing.
@@ -107,13 +132,19 @@ impl Replier {
         else {
             return Ok(Default::default());
         };
-        // Both sides know the two counts, so at most one waits.
-        let goes_second = mine.as_ref().is_some_and(|mine| {
-            (mine.count, side == Side::Listener) < (theirs.count, side == Side::Dialer)
-                && u64::from(theirs.count - mine.count) <= MAX_GUESSED_REVOCATIONS
+        let tallies = mine.as_ref().and_then(|mine| mine.tally).zip(theirs.tally);
+        let tallies = tallies.filter(|(own, their)| own.is_flooded || their.is_flooded);
+        // Both sides know the two tallies and counts, so at most one waits.
+        let goes_second = mine.as_ref().is_some_and(|mine| match tallies {
+            Some((own, their)) if own != their => own < their,
+            _ => {
+                (mine.count, side == Side::Listener) < (theirs.count, side == Side::Dialer)
+                    && u64::from(theirs.count - mine.count) <= MAX_GUESSED_REVOCATIONS
+            }
         });
-        let mine = mine.unwrap_or(Announced { keys: Vec::new(), count: 0, log_end: view.end() });
-        let mut openings = Openings { mine, their_count: theirs.count, their_sketch, replied_at: view.end() };
+        let mine = mine.unwrap_or(Announced { log_end: view.end(), ..Announced::default() });
+        let (their_count, their_tally) = (theirs.count, tallies.map(|(_, their)| their));
+        let openings = Openings { mine, their_count, their_sketch, their_tally, replied_at: view.end() };
         let many = EagerPush { are_many: true, ..EagerPush::default() };
 
         if let Some(difference) = openings.decode(view)? {
@@ -136,14 +167,29 @@ impl Replier {
         let guessed = openings.guess(view, &[])?;
         // Pushing a crowd's new keys would hold up the first questions, even if they are guessed rightly.
         let is_due = guessed.as_ref().is_none_or(|guessed| guessed.new_keys > MANY_REVOCATIONS);
-        if sets_crowds_apart && is_due && !self.has_sent_sketch {
+        let tallied = if is_due { openings.beyond_tally(view)? } else { Vec::new() };
+        self.pushed = tallied.iter().map(|mark| mark.at).collect();
+        self.unfinished =
+            Some(Unfinished { openings, guessed, goes_second, tries_crowds: sets_crowds_apart && is_due });
+        let reply = if tallied.is_empty() { self.finish(view)? } else { None };
+        Ok((reply.unwrap_or(Reply { marks: tallied, ..Reply::default() }), many))
+    }
+
+    /// The rest of the reply, if it has waited behind the marks that the peer's tally called for. It is mostly about junk,
+    /// and takes long to work out.
+    pub fn finish(&mut self, view: &View) -> Result<Option<Reply>> {
+        let Some(Unfinished { mut openings, guessed, goes_second, tries_crowds }) = self.unfinished.take()
+        else {
+            return Ok(None);
+        };
+        if tries_crowds && !self.has_sent_sketch {
             let crowds = crowds::find(view)?;
             if !crowds.is_empty() {
                 let seniors = view.seniors_among(&view.recently_revoked_in_turns(), EAGER_REVOCATIONS / 2)?;
                 let mut reply = self.sketch_without(view, crowds)?;
                 reply.messages.splice(..0, openings.push(view, seniors)?);
                 self.awaits_sketch = Some(openings);
-                return Ok((reply, many));
+                return Ok(Some(reply));
             }
         }
         let mut reply = Reply::default();
@@ -162,7 +208,7 @@ impl Replier {
             }
             None => {
                 let recent = enrolled(view, view.recently_revoked()?)?;
-                reply.messages.extend(openings.push_a_few(view, &recent)?);
+                reply.messages.extend(self.push_a_few(view, &mut openings, &recent)?);
                 if goes_second && !self.has_heard_names {
                     self.postponed = Some((openings, recent));
                 } else {
@@ -170,7 +216,7 @@ impl Replier {
                 }
             }
         }
-        Ok((reply, many))
+        Ok(Some(reply))
     }
 
     /// This side sends one such sketch at most.
@@ -188,6 +234,15 @@ impl Replier {
         if std::mem::replace(&mut self.has_heard_sketch, true) {
             return Err(Failure::OUT_OF_TURN);
         }
+        self.unanswered_sketch = Some(theirs);
+        self.answer_sketch(view)
+    }
+
+    /// The answer to that sketch, once the reply to the announcement is finished.
+    pub fn answer_sketch(&mut self, view: &View) -> Result<Reply> {
+        let Some(theirs) = self.unanswered_sketch.take_if(|_| self.unfinished.is_none()) else {
+            return Ok(Reply::default());
+        };
         let difference = theirs.decode(view)?;
         let mut reply = self.sketch_without(view, theirs.crowds.0)?;
         let unnamed = self.awaits_sketch.take().or(self.postponed.take().map(|(openings, _)| openings));
@@ -199,11 +254,15 @@ impl Replier {
                 // With so few, the first questions would wait a round trip for nothing.
                 self.awaits_probe = keys.len() > ANNOUNCED_CELLS;
             }
-            (Some(difference), None) => reply.marks = difference.mine,
+            (Some(difference), None) => reply.marks = self.unpushed(difference.mine),
             (None, Some(mut openings)) => {
                 let recent = enrolled(view, view.recently_revoked()?)?;
-                reply.messages.extend(openings.push_a_few(view, &recent)?);
-                reply.messages.push(self.name(&openings.keys_to_name(view, recent)?));
+                reply.messages.extend(self.push_a_few(view, &mut openings, &recent)?);
+                if openings.is_behind_by_tally() && !self.has_heard_names {
+                    self.postponed = Some((openings, recent));
+                } else {
+                    reply.messages.push(self.name(&openings.keys_to_name(view, recent)?));
+                }
             }
             (None, None) => {}
         }
@@ -211,12 +270,29 @@ impl Replier {
     }
 
     /// Sets aside the marks whose revocations were announced, and returns the others.
-    fn unannounced(&mut self, view: &View, openings: &Openings, mut marks: Vec<Item>) -> Result<Vec<Item>> {
+    fn unannounced(&mut self, view: &View, openings: &Openings, marks: Vec<Item>) -> Result<Vec<Item>> {
+        let mut marks = self.unpushed(marks);
         self.repeats = openings.remove_sent(view, &mut marks)?;
         if marks.len() < MANY_REVOCATIONS {
             marks.append(&mut self.repeats);
         }
         Ok(marks)
+    }
+
+    fn unpushed(&self, mut marks: Vec<Item>) -> Vec<Item> {
+        marks.retain(|mark| !self.pushed.contains(&mark.at));
+        marks
+    }
+
+    /// A few more revocations, unasked: first those that later ones in their own teams would hide, then the latest, unless
+    /// the tallies have shown which of those to send.
+    fn push_a_few(&self, view: &View, openings: &mut Openings, recent: &[Key]) -> Result<Option<Message>> {
+        let latest = if self.pushed.is_empty() && !openings.is_behind_by_tally() { recent } else { &[] };
+        openings.push(view, [&view.seniors_among(recent, EAGER_REVOCATIONS / 2)?, latest].concat())
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.unfinished.is_some()
     }
 
     /// The marks to send when all others have left.
@@ -238,7 +314,7 @@ impl Replier {
                     reply.messages.push(self.name(&guessed.keys(&view)?))
                 }
                 Some(Guessed { marks, .. }) => {
-                    reply.marks = marks;
+                    reply.marks = self.unpushed(marks);
                     openings.remove_sent(&view, &mut reply.marks)?;
                 }
                 None => {
@@ -309,9 +385,23 @@ impl Openings {
         Ok(marks.extract_if(.., |mark| sent.contains(&mark.at)).collect())
     }
 
-    /// A few more revocations, unasked: first those that later ones in their own teams would hide, then the latest.
-    fn push_a_few(&mut self, view: &View, recent: &[Key]) -> Result<Option<Message>> {
-        self.push(view, [&view.seniors_among(recent, EAGER_REVOCATIONS / 2)?, recent].concat())
+    /// The marks that the peer's tally shows it to lack, without those that were announced.
+    fn beyond_tally(&self, view: &View) -> Result<Vec<Item>> {
+        let Some(tally) = self.their_tally else { return Ok(Vec::new()) };
+        let most = (PUSHED_BY_TALLY + PUSHED_FOR_EACH_TALLIED * usize::from(tally.count))
+            .min(MAX_GUESSED_REVOCATIONS as usize);
+        let mut marks = Vec::new();
+        for at in view.revoked_beyond(tally, self.mine.log_end).into_iter().take(most) {
+            let revoking = view.read(at)?;
+            if revoking.fact.revoked_key().is_some_and(|key| !self.mine.keys.contains(&key)) {
+                marks.extend(first_mark(view, revoking)?);
+            }
+        }
+        Ok(marks)
+    }
+
+    fn is_behind_by_tally(&self) -> bool {
+        self.mine.tally.zip(self.their_tally).is_some_and(|(own, their)| own < their)
     }
 
     fn push(&mut self, view: &View, keys: Vec<Key>) -> Result<Option<Message>> {

@@ -67,9 +67,12 @@ impl LatestItem {
 }
 
 impl LatestItems {
-    /// Those of an earlier release are dropped.
-    pub fn from_bytes(bytes: &[u8]) -> Self {
-        postcard::from_bytes(bytes).ok().filter(|it: &Self| it.earlier_lists == [0; 3]).unwrap_or_default()
+    /// Those of an earlier release are dropped. It also returns the bytes that follow.
+    pub fn take_from_bytes(bytes: &[u8]) -> (Self, &[u8]) {
+        postcard::take_from_bytes::<Self>(bytes)
+            .ok()
+            .filter(|(it, _)| it.earlier_lists == [0; 3])
+            .unwrap_or_default()
     }
 
     /// The few that the manifest keeps.

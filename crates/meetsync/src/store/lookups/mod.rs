@@ -7,6 +7,7 @@ pub(super) mod by_kind;
 pub(super) mod by_scope;
 pub(super) mod by_team;
 pub(super) mod collisions;
+pub(super) mod crowds;
 pub(super) mod cut_off;
 pub(super) mod heads;
 pub(super) mod large_subtrees;

@@ -11,15 +11,13 @@ use std::sync::OnceLock;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
-use crate::fact::{Date, Key};
 use crate::store::Position;
 use crate::store::error::Result;
 use crate::store::subtree::Subtree;
 use crate::store::view::View;
 
-/// This many of the newest entries are reordered by their dates.
-const DATED: usize = 12;
 /// How many of the leading entries may lie under one root, under one of its children, and so on. Below the
 /// root, each figure leaves room for a sibling.
 const MOST_IN_SUBTREE: [usize; 3] = [5, 3, 2];
@@ -109,22 +107,21 @@ impl RecentlyRevoked {
 }
 
 impl View {
-    /// Newest first, except that the keys of a subtree that has had its share go to the back.
-    ///
-    /// A revocation that arrived late may be old news to everyone else, so its date is a better guide than
-    /// its arrival. But a date can be wrong, and a revocation that was signed in advance has an old one. So
-    /// dates reorder only the newest few, and the last to arrive stays first.
+    /// The first few [by rank](super::crowds) and then the newest, except that the keys of a subtree that has had its share
+    /// go to the back.
     pub fn recently_revoked(&self) -> Result<Vec<Key>> {
-        let mut earlier = self.recently_revoked.0.iter().map(|entry| &entry.first_subtree);
-        let mut dated = Vec::new();
-        for first_subtree in earlier.by_ref().take(DATED) {
-            let revocation = first_subtree.last().map(|key| self.revocation(key)).transpose()?.flatten();
-            dated.push((revocation.map(|fact| fact.date()), first_subtree));
+        let listed = || self.recently_revoked.0.iter().map(|entry| &entry.first_subtree);
+        let mut leading = Vec::new();
+        for at in self.crowds.leading() {
+            let Some(key) = self.read(at)?.fact.revoked_key() else { continue };
+            leading.extend(match listed().find(|first_subtree| first_subtree.last() == Some(&key)) {
+                Some(first_subtree) => Some(first_subtree.clone()),
+                None => self.first_subtree(&key)?,
+            });
         }
-        dated.iter_mut().take(1).for_each(|(date, _)| *date = Some(Date::MAX));
-        dated.sort_by_key(|(date, _)| Reverse(*date));
+        let others = listed().filter(|listed| !leading.iter().any(|it| it.last() == listed.last()));
         let (mut first, mut behind): (Vec<&Subtree>, _) = (Vec::new(), Vec::new());
-        for first_subtree in dated.into_iter().map(|(_, first_subtree)| first_subtree).chain(earlier) {
+        for first_subtree in leading.iter().chain(others) {
             let has_room = |(level, most): (usize, &usize)| {
                 first.iter().filter(|other| share_at(other, level) == share_at(first_subtree, level)).count()
                     < *most

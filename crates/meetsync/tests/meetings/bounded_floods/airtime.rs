@@ -23,7 +23,6 @@ fn control_revocations_take_two_round_trips_at_most_beside_honest_facts() {
 }
 
 #[test]
-#[should_panic(expected = "the flood has slowed them")] // Known issue: bug 1751.
 fn so_do_they_beside_a_live_flood() {
     let round_trips = round_trips_beside(|net| {
         let thief = &net.teams[0][0];

@@ -1,5 +1,6 @@
 //! Promise 9: revocations cross.
 
+mod around_crowds;
 pub mod datagrams;
 pub mod early_reading;
 mod long_first_flight;

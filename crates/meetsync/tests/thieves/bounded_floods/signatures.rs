@@ -57,7 +57,8 @@ fn a_peer_that_gets_no_meeting_cannot_have_a_bundle_of_junk_verified() {
     let refusal =
         |fact: &Fact| Message::Refuse { revocation: fact.bytes().to_vec().into(), listening: false };
     let Message::Facts(latest) = raw(&junk[..15]) else { unreachable!() };
-    let announcement = Announcement { latest: latest.clone(), count: 0, cells: Default::default() };
+    let announcement =
+        Announcement { latest: latest.clone(), count: 0, cells: Default::default(), tally: None };
     let flights = [
         vec![chain],
         junk.iter().map(refusal).collect(),

@@ -19,7 +19,7 @@ pub fn announcement(net: &Network, history: &[Fact]) -> Message {
 
 fn undecodable() -> Message {
     let cells = vec![1; 44 * Sketch::CELL_BYTES].into();
-    Message::Announcement(Announcement { latest: Default::default(), count: 0, cells })
+    Message::Announcement(Announcement { latest: Default::default(), count: 0, cells, tally: None })
 }
 
 /// New devices of many teams, with the enrollment and the revocation of each.

@@ -105,7 +105,13 @@ fn large_revocations_do_not_swell_the_unasked_push() {
 
     // A sketch that cannot be decoded draws the latest.
     let cells = vec![1; 44 * Sketch::CELL_BYTES].into();
-    call.say([Message::Announcement(Announcement { latest: Default::default(), count: 0, cells })]).listen();
+    call.say([Message::Announcement(Announcement {
+        latest: Default::default(),
+        count: 0,
+        cells,
+        tally: None,
+    })])
+    .listen();
     let is_modest = |message: &Message| matches!(message, Message::Latest(packed) if packed.len() <= 8 * 72);
     assert_eq!(call.count_heard(is_modest), 1);
 }

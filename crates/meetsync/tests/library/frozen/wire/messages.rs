@@ -61,6 +61,7 @@ fn examples() -> Vec<Message> {
             latest: bytes("packed facts"),
             count: 300,
             cells: bytes("just 1 cell"),
+            tally: None,
         }),
         Message::Everything { fingerprint: *b"its fingerprint.", vouches: true },
         Message::AskAgain(2),

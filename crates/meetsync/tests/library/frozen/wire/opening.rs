@@ -15,6 +15,7 @@ fn announcement(text: &str) -> Message {
         latest: text.as_bytes().to_vec().into(),
         count: 1,
         cells: vec![7; 484].into(),
+        tally: None,
     })
 }
 

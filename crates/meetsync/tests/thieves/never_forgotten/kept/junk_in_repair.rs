@@ -158,7 +158,8 @@ fn a_thiefs_calls_during_a_repair_crowd_out_no_carrier() {
 /// 256 calls, each with an announcement that nobody can unpack.
 fn announce_junk(scene: &Tablet, tablet: &Device) {
     for junk in 0..=u8::MAX {
-        let announcement = Announcement { latest: vec![junk].into(), count: 0, cells: Default::default() };
+        let announcement =
+            Announcement { latest: vec![junk].into(), count: 0, cells: Default::default(), tally: None };
         let mut channel = channel_of(&scene.net.teams[0][4], Side::Listener);
         let mut session = tablet.meet(Side::Dialer).unwrap();
         channel.read(&session.transmit().unwrap(), &mut Vec::new()).unwrap();

@@ -103,7 +103,7 @@ impl OldPeer {
 
         // No device can decode these cells, so it may say `Revoked` and `AskAgain`.
         let cells = (0..44 * 11).map(|place| (place % 251) as u8).collect_vec().into();
-        let announcement = Announcement { latest: Default::default(), count: 1, cells };
+        let announcement = Announcement { latest: Default::default(), count: 1, cells, tally: None };
         let mut old = Self::new(side, store, device, facts, Some(Message::Announcement(announcement)));
         old.name_as_revoked(&["stranger", "stolen", "lost"], &["stolen"]);
         old
