@@ -48,3 +48,23 @@ impl<'de> Visitor<'de> for RemainingBytes {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::message::Announcement;
+
+    #[test]
+    fn a_tally_follows_the_cells_and_neither_padding_nor_a_part_of_one_is_read_as_one() {
+        let tally = Some(Tally { since: 0x0a0b_0c0d, count: 32, crowded: 200, is_flooded: true });
+        let announcement =
+            Announcement { latest: Default::default(), count: 9, cells: vec![7].into(), tally };
+        let bytes = postcard::to_stdvec(&announcement).unwrap();
+        assert_eq!(bytes, [0, 9, 1, 7, 2, 32, 200, 10, 11, 12, 13]);
+        let read = |bytes: &[u8]| postcard::from_bytes::<Announcement>(bytes).unwrap().tally;
+        let (earlier, padding) = (&bytes[..bytes.len() - BYTES], [0; 9]);
+        assert_eq!(read(&[&bytes[..], &padding].concat()), tally);
+        assert_eq!(read(&[earlier, &padding].concat()), None);
+        assert!((earlier.len()..bytes.len()).all(|end| read(&bytes[..end]).is_none()));
+    }
+}

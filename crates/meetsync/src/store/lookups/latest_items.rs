@@ -256,7 +256,7 @@ mod tests {
         let mut latest = LatestItems::default();
         latest.push(NewsKind::Removal, item(0, 0, "rab"));
         (1..5000).for_each(|at| latest.push(NewsKind::Removal, item(at, Date::MAX, "rac")));
-        let written = LatestItems::from_bytes(&postcard::to_stdvec(&latest.thinned()).unwrap());
+        let written = LatestItems::take_from_bytes(&postcard::to_stdvec(&latest.thinned()).unwrap()).0;
         let list = &written.lists[NewsKind::Removal as usize];
         assert_eq!((list.len(), list[0].at), (WRITTEN, 0));
     }
@@ -269,7 +269,7 @@ mod tests {
         let read: Earlier = postcard::from_bytes(&postcard::to_stdvec(&latest).unwrap()).unwrap();
         assert_eq!(read, Earlier::default());
         let earlier: Earlier = [vec![], vec![], vec![vec![0; 200]]];
-        let read = LatestItems::from_bytes(&postcard::to_stdvec(&earlier).unwrap());
+        let read = LatestItems::take_from_bytes(&postcard::to_stdvec(&earlier).unwrap()).0;
         assert!(read.lists.iter().all(|list| list.is_empty()));
     }
 }
