@@ -35,7 +35,7 @@ A peer that counts more pushes as many of its latest arrivals. It works out the 
 Round trips in virtual time, with no time for work, the worse of the two directions (`revocations_cross/around_crowds.rs`, the ignored test `table`). Every third thief is a coordinator who invents a team for each key. The junk reaches the carrier after the honest revocations.
 "Before" is the same build with the ranks and the tally switched off. **The columns for 1 and 4 keys are the ranks' gain wherever they show 0.73, and all else is the tally's.** "Never" is over 30.
 
-TABLE
+The table follows with the last measurements.
 
 ## What failed, and wrong guesses
 
