@@ -119,6 +119,7 @@ impl AnswerContext<'_> {
             .or(self.any_enrolled_since()?)
             .or(self.suspects.first().map(unconfirmed))
             .or(self.any_warning_by_peer()?)
+            .or(self.any_scope_without_witness()?)
             // It may stay for good, and must not hide a reason that has a cure.
             .or(self.awaited(|fact| Ok(fact.is_lasting()))?)
             .or(view.keep().map(|_| Staleness::NotKept)))

@@ -136,6 +136,30 @@ impl AnswerContext<'_> {
         Ok(find(&|it| full_at(it).is_none())?.or(Err(no_room(&full))))
     }
 
+    /// Why some team may be refused in spite of a complete meeting, if its witness has a gap or lacks an admin.
+    ///
+    /// That witness speaks for no team in a whole scope. A question about the scope itself does not show this, since a cut
+    /// meeting with another witness may have settled just the admins of that scope and above.
+    pub(super) fn any_scope_without_witness(&self) -> Result<Option<Staleness>, NoAnswer> {
+        let Ok(index) = self.complete_agreement()? else { return Ok(None) };
+        let complete = &self.agreements[index];
+        let is_lacked = |scope: &&Scope| {
+            complete.lacked_by_witness.iter().any(|it| it.2 == u64::MAX && may_replace(it, scope, u64::MAX))
+        };
+        let lacked = self.agreements.iter().flat_map(|it| &it.lacked_by_witness);
+        for scope in lacked.filter(|it| it.2 == u64::MAX).map(|it| &it.1).filter(is_lacked).unique() {
+            let behind = self.meetings_with_witnesses_behind(Subject::Team(scope, u64::MAX))?;
+            let all = || Ok(self.kept()?.iter().cloned().collect());
+            if self.answers_for(scope)
+                && behind.contains(&complete.meeting)
+                && let Err(why) = self.support_for_basis(all, &|it| !behind.contains(&it.meeting))?
+            {
+                return Ok(Some(why));
+            }
+        }
+        Ok(None)
+    }
+
     /// Those in which the witness has said that it lacks a live part of `subject` that is not held here.
     fn meetings_with_witnesses_behind(&self, subject: Subject) -> store::Result<Vec<u64>> {
         let mut meetings = Vec::new();

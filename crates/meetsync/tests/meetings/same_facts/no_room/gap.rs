@@ -99,6 +99,24 @@ fn the_carriers_next_meeting_ends_it_for_the_neighbours_too() {
     assert_eq!([&*depot, &phone, &new].map(|it| refusal(&net, it)), [None, None, None]);
 }
 
+/// The second meeting settles the roots' rosters early, and the last team's late.
+#[test]
+fn a_neighbours_status_is_not_clear_until_another_witness_has_spoken_for_every_team() {
+    let net = Network::new();
+    let [depot, carrier, phone] = cast(&net);
+    miss(&net, &depot, &carrier, &harmless(&net));
+    phone.meet(&depot);
+    let history =
+        |team: &[Member]| Vec::from_iter((1..30).map(|version| net.roster(&team[0], version, team)));
+    let witness = Node::new(&net, 19, &Vec::from_iter(net.teams.iter().flat_map(|team| history(team))));
+    let is_clear = || phone.status().unwrap().partly_stale.is_none();
+    net.meet_until(&phone, &witness, 60.0, || {
+        assert!(!is_clear() || net.teams.iter().all(|team| phone.version(&team[0].scope).is_some()));
+        false
+    });
+    assert!(is_clear());
+}
+
 #[test]
 fn each_carrier_must_come_back() {
     let net = Network::new();
