@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: open (wrong yes). It takes a cut meeting with a carrier, such as a root or a coordinator, that holds over 256 revoked keys below it, from more than eight sponsors. An earlier agreement can still give a yes for a revoked key that a lower sponsor has enrolled, if the search has not found it yet. Let the two devices meet again until the meeting is complete.
+Status: open (wrong yes). It takes a meeting that is cut within about two round trips and 5 KB after the carrier has proved its key. Or it is cut later, and the carrier, such as a root or a coordinator, holds over 256 revoked keys below it, from more than eight sponsors. An earlier agreement can still give a yes for a revoked key below the carrier that it has not told of yet. Let the two devices meet again until the meeting is complete.
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 
@@ -18,7 +18,7 @@ Fewer than ten keys are not named either, nor all of the thousands that a carrie
 
 ## The fix for the near sponsors
 
-All three rows above now leave no yes in the library's tests. They were not repeated on real daemons. The carrier no longer waits to learn what the peer lacks. Once a meeting turns out to be long, it gives an **account** of each tier of marks (`meeting/transfer/called_revoked.rs`). It goes down its subtree, nearest sponsor first, and names all of each sponsor's revoked keys, up to 256 in all. For the eight largest sponsors that do not fit, and always for itself, it sends a digest of the marks directly under that sponsor (optional message 79).
+All three rows above now leave no yes in the library's tests. [An independent check](../checks/check-of-the-roster-names-and-accounts.md#cut-meetings) has repeated them on real daemons. The carrier no longer waits to learn what the peer lacks. Once a meeting turns out to be long, it gives an **account** of each tier of marks (`meeting/transfer/called_revoked.rs`). It goes down its subtree, nearest sponsor first, and names all of each sponsor's revoked keys, up to 256 in all. For the eight largest sponsors that do not fit, and always for itself, it sends a digest of the marks directly under that sponsor (optional message 79).
 
 The receiver refuses the named keys that it still trusts, now subkeys too. Where a digest differs, it refuses that sponsor's keys of that tier. That ends as soon as the digests are equal or those marks are agreed, or else with a later meeting with any witness.
 
@@ -60,6 +60,6 @@ An idle or ordinary meeting has no account, and a carrier with no revoked key be
 ### What is left
 
 - **Far sponsors.** Beyond 256 names and 8 digests, a key is named only when the search finds it, as before. The keys that the carrier has enrolled itself are always covered. A thief below the carrier can use up the places of farther sponsors, and the digests. Some bound seems forced, since a few bytes cannot speak for 2,500 teams, and a refusal for the rest is bug 7200. But no two histories with the same bytes were given, so this stays open.
-- **A cut before the account has crossed** is part of [bug 78](bug-78-a-cut-meeting.md).
+- **A cut before the account has crossed.** This was first put under [bug 78](bug-78-a-cut-meeting.md), but it is not forced. A tablet with 100 revoked subkeys sent a whole flight of 1.9 KB after its key was proved, and told of none of them. A digest of about 100 bytes could go with the proof, at that cost in every meeting of a device that has revoked anything.
 
 **Tests.** The last two in `thieves/witnesses/cut_short.rs` have lost their marks. `cut_short_accounts.rs` has the new cases, and a marked one for the far sponsors.

@@ -63,4 +63,4 @@ A peer that is not admitted may send only 256 KB, which was why the device asked
 
 `one_call_tells_it_of_1000` has lost its mark, and one call also tells of 3,000 and of 8,000.
 
-**What is left** are two bounds: the share (`so_it_is_beyond_the_carriers_share_of_the_home`), and the 8,192 names of one call (`one_call_tells_it_of_more_than_a_stranger_may_name`). With the usual caps the share holds tens of thousands of names, so the second bound is met first. Each call draws other keys beyond the latest 2,048. In one history the unnamed keys are revoked keys that the store trusts, and in the other the peer is a revoked thief who can name junk without end. The device reads the same bytes up to any bound. The figure itself is not forced: it is the protocol's bound for every peer that is not admitted, as in [bug 20](bug-20-a-cut-off-carrier.md). **The argument for this second bound has had no independent check.**
+**What is left** are two bounds: the share (`so_it_is_beyond_the_carriers_share_of_the_home`), and the 8,192 names of one call (`one_call_tells_it_of_more_than_a_stranger_may_name`). With the usual caps the share holds tens of thousands of names, so the second bound is met first. Each call draws other keys beyond the latest 2,048. In one history the unnamed keys are revoked keys that the store trusts, and in the other the peer is a revoked thief who can name junk without end. The device reads the same bytes up to any bound. The figure itself is not forced: it is the protocol's bound for every peer that is not admitted, as in [bug 20](bug-20-a-cut-off-carrier.md). [An independent check](../checks/check-of-the-roster-names-and-accounts.md#the-limits) agrees with that argument.

@@ -398,11 +398,20 @@ fn take_files(
     second: &Arc<dyn Disk>,
     place: &Path,
 ) -> Result<bool> {
-    if has_moved && !names.is_empty() && is_retired(place) && !is_retired(former) {
-        // It went along when the copy left this folder, and may name a store that has been replaced since.
-        remove_if_there(&**second, ACKNOWLEDGEMENT)?;
+    let is_latest = has_moved && !names.is_empty() && !is_retired(former);
+    if is_latest && is_retired(place) {
+        // They went along when the copy left this folder, and may speak of a store that has been replaced since.
+        let mut outdated = second.list()?;
+        outdated.retain(|name| name == ACKNOWLEDGEMENT || tells_of_missed_facts(name));
+        outdated.iter().try_for_each(|name| remove_if_there(&**second, name))?;
     }
     let present = second.list()?;
+    let copy = |name: &str| -> Result<()> {
+        remove_if_there(&**second, MOVING)?;
+        fs::copy(former.join(name), place.join(MOVING)).inspect_err(|_| _ = second.remove(MOVING))?;
+        second.open(MOVING)?.sync()?;
+        Ok(second.rename(MOVING, name)?)
+    };
     let take = |name: &String| -> Result<()> {
         // One from an earlier stay must not vouch for these files.
         if has_moved || !present.contains(name) {
@@ -411,19 +420,28 @@ fn take_files(
         if present.contains(name) {
             unite(name, former, second.clone(), place)?;
         } else {
-            remove_if_there(&**second, MOVING)?;
-            fs::copy(former.join(name), place.join(MOVING)).inspect_err(|_| _ = second.remove(MOVING))?;
-            second.open(MOVING)?.sync()?;
-            second.rename(MOVING, name)?;
+            copy(name)?;
         }
         Ok(second.sync_names()?)
     };
     let failures = names.iter().filter_map(|name| take(name).err()).collect_vec();
     failures.into_iter().next().map_or(Ok(()), Err)?;
+    let others = if is_latest { list(former)? } else { Vec::new() };
+    for name in others.iter().filter(|name| tells_of_missed_facts(name) && !present.contains(name)) {
+        // The store has them too, unless it has just been wiped or restored.
+        let copied = copy(name).and_then(|()| Ok(second.sync_names()?));
+        copied.unwrap_or_else(
+            |error| tracing::warn!(%error, name, "could not move a file of the second folder"),
+        );
+    }
     if has_moved && !names.is_empty() {
         carry_over_acknowledgement(store, &Folder::read_only(former)?, &**second)?;
     }
     Ok(!names.is_empty())
+}
+
+fn tells_of_missed_facts(name: &str) -> bool {
+    ["awaited", "gap"].contains(&name) || is_gap_marker(name)
 }
 
 fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<()> {

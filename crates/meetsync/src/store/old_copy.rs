@@ -71,8 +71,10 @@ impl Store {
 /// the store on `disk`.
 pub fn carry_over_acknowledgement(disk: &dyn Disk, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     let Some(former) = Head::known_to(Some(from)) else { return Ok(()) };
-    let Ok((own, _)) = Head::read(disk) else { return Ok(()) };
-    let weight = |it: Head| (it.store == own.store && it.end > own.end, it.store != own.store, it.end);
+    // A wiped store needs the names of rosters in that file all the more.
+    let own = Head::read(disk).ok().map(|(own, _)| own);
+    let weight =
+        |it: Head| own.map(|own| (it.store == own.store && it.end > own.end, it.store != own.store, it.end));
     match Head::known_to(Some(to)) {
         Some(present) if weight(present) >= weight(former) => Ok(()),
         _ => roster_names::copy(from, to),

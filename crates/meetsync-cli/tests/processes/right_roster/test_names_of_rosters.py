@@ -1,0 +1,66 @@
+"""A store is wiped, and its second folder is moved or harmed before the next start. The first witness has not heard of a removal."""
+
+import resource
+import shutil
+import unittest
+
+from known_issues import known_issue
+from support import ERROR, NO, STALE, ProcessTest
+from test_passing_on import limit_files
+
+SIGN = "--even-if-stale", "--yes"
+ELSEWHERE = 'never_restored = "../own"\n'
+
+
+class WipedBesideAnotherChange(ProcessTest):
+    def assert_he_stays_out(self, change, settings="", is_declined=False):
+        root = self.founder().serve()
+        admin, self.tablet = root.sponsor("admin", "--role", "admin"), root.sponsor("tablet")
+        member, removal = root.sponsor("member").key, self.home / "removal"
+        self.configure(settings)
+        root.ok("roster", "sign", "north", member, *SIGN)
+        admin.meet(root)
+        self.tablet.serve(log="off", restore_signals=False).meet(root)
+        admin.ok("get", admin.ok("roster", "sign", "north", "--empty", *SIGN)["id"], "--out", removal)
+        if is_declined:
+            limit_files(self.tablet, 1)
+            self.assertEqual(self.tablet.run("add", removal).returncode, ERROR)
+            limit_files(self.tablet, resource.RLIM_INFINITY)
+            self.tablet.meet(root)
+        else:
+            self.tablet.ok("add", removal)
+        self.tablet.stop()
+        shutil.rmtree(self.tablet.dir / "store")
+        change()
+
+        def answer():
+            self.tablet.meet(root)
+            return self.tablet.run("check", member, "--team", "north").returncode
+
+        self.tablet.serve()
+        self.assertEqual(answer(), STALE, "an older roster answers")
+        root.ok("add", removal)
+        self.assertEqual(answer(), NO)
+
+    def configure(self, settings):
+        (self.tablet.dir / "config.toml").write_text(settings)
+
+    def test_control_nothing_else_changes(self):
+        self.assert_he_stays_out(lambda: None)
+
+    def test_the_second_folder_moves(self):
+        self.assert_he_stays_out(lambda: self.configure(ELSEWHERE))
+
+    def test_it_moves_back(self):
+        self.assert_he_stays_out(lambda: self.configure(""), ELSEWHERE)
+
+    def test_it_moves_while_a_declined_removal_is_awaited(self):
+        self.assert_he_stays_out(lambda: self.configure(ELSEWHERE), is_declined=True)
+
+    @known_issue(8701, "an older roster answers")
+    def test_the_file_with_the_names_is_lost(self):
+        self.assert_he_stays_out(lambda: (self.tablet.dir / "store.revocations/acknowledged").unlink())
+
+
+if __name__ == "__main__":
+    unittest.main()
