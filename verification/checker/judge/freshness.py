@@ -164,13 +164,21 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
-    """The refusal names a revoked key on the asked key's chain, and a peer above that key has been met after `since` began."""
+    """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met."""
     catalog, asked, named = history.catalog, call.args.get("key"), call.staleness.get("subtree")
-    if not (asked and named and catalog.revocations.get(named) and named in {asked}.union(*catalog.lineages(asked))):
+    if not (asked and named and named in {asked}.union(*catalog.lineages(asked))):
         return False
     above = set().union(*catalog.lineages(named)) - {named}
-    is_between = lambda visit: since.start - history.skew <= visit.end and visit.start <= call.end + history.skew
-    return any(is_between(visit) and history.keys[visit.peer.device] in above for visit in call.run.visits)
+
+    def may_have_called(visit: Any) -> bool:
+        is_between = since.start - history.skew <= visit.end and visit.start <= call.end + history.skew
+        # A complete meeting has brought the revocation itself.
+        was_complete = (visit.meeting.body or {}).get("outcome") == "complete" and visit.end + history.skew < call.start
+        if not is_between or was_complete or history.keys[visit.peer.device] not in above:
+            return False
+        return any(map(visit.peer.most_trust(visit.end + history.skew).holds, catalog.revocations.get(named, ())))
+
+    return any(map(may_have_called, call.run.visits))
 
 
 def may_concern_first_branch(history, call):

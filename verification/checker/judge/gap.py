@@ -5,7 +5,7 @@ from typing import Any
 
 from .findings import Findings
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Call, History, Run
-from .lost_rosters import may_have_lost, surely_in_force
+from .lost_rosters import surely_in_force
 
 HELD_BACK = "no roster that was held back from a full disk is passed over"
 
@@ -62,7 +62,9 @@ def has_come_back(history: History, call: Call, peer: str) -> bool:
     for meeting in call.run.answers("meetings"):
         far = history.far_ends(meeting)
         if meeting.body["outcome"] == "complete" and meeting.body.get("witnessed") and since < meeting.start and meeting.end < call.start and len(far) == 1:
-            is_sound = all(each.tight_since == math.inf and not may_have_lost(each) for each in history.runs_of[far[0].device])
+            runs = history.runs_of[far[0].device]
+            has_lost = any(each.follows_loss and each.start <= meeting.end + history.skew for each in runs)
+            is_sound = not has_lost and all(each.tight_since == math.inf and not each.on_damage for each in runs)
             if history.keys[far[0].device] == peer and is_sound and not call.run.on_damage:
                 return True
     return False

@@ -71,6 +71,11 @@ class LostRosters(unittest.TestCase):
         for lies in {"fault": "kill"}, {"it holds": ["r2"]}, {"signer": "B"}, {"team": "other"}:
             self.assert_explained(lies, False)
 
+    def test_a_wipe_explains_it_on_the_same_terms(self):
+        self.assert_explained({"fault": "wipe"})
+        for lies in {"it holds": ["r2"]}, {"signer": "B"}, {"team": "other"}, {"it had listed": []}, {"it holds": ["r3"]}:
+            self.assert_explained({"fault": "wipe", **lies}, False)
+
     def test_one_that_it_never_had_is_not(self):
         for lies in {}, {"it then meets": "r"}, {"it then meets": "a", "it lists once more": True}:
             self.assert_explained({"it had listed": [], **lies}, False)

@@ -12,8 +12,8 @@ use super::{Observer, Question};
 pub struct Warnings {
     /// A peer, and the first bytes of a key that it has called revoked.
     revoked: Vec<(Key, [u8; 8])>,
-    /// A sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
-    digested: Vec<(Key, bool)>,
+    /// The chain of a sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
+    digested: Vec<(Subtree, bool)>,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
 }
 
@@ -30,7 +30,8 @@ impl Observer {
         self.contacts.iter().any(|contact| {
             let warnings = contact.warnings.borrow();
             let has_met_twice = || self.contacts.iter().filter(|it| it.peer == contact.peer).count() > 1;
-            subtree.is_some_and(|key| warnings.call_revoked(&self.model, question, key))
+            subtree
+                .is_some_and(|key| warnings.call_revoked(&self.model, question, key, contact.is_whole.get()))
                 || (warnings.lack_roster(&self.model, question)
                     && self.time.now() - contact.began < self.period
                     && has_met_twice())
@@ -46,7 +47,7 @@ impl Warnings {
             }
             Message::RevokedUnder(digests) => {
                 let below = digests.0.iter().filter(|it| it.sponsor.contains(&peer));
-                self.digested.extend(below.filter_map(|it| Some((*it.sponsor.last()?, it.are_subkeys))))
+                self.digested.extend(below.map(|it| (it.sponsor.clone(), it.are_subkeys)))
             }
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
@@ -59,15 +60,17 @@ impl Warnings {
     }
 
     /// Whether a peer above `key` has called it revoked, by name or by a digest, on a live chain of the key that is asked about.
-    pub fn call_revoked(&self, held: &Model, question: &Question, key: Key) -> bool {
+    /// A meeting that `is_whole` has taken its digests back.
+    pub fn call_revoked(&self, held: &Model, question: &Question, key: Key, is_whole: bool) -> bool {
         let Some(asked) = question.key() else { return false };
         let has_called = |above: &[Key]| {
             self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && above.contains(peer))
         };
         held.live_grants(asked).any(|grant| {
             let (chain, is_subkey) = (grant.chain_to(asked), key == asked && grant.role == Role::Subkey);
-            let is_digested =
-                |above: &[Key]| above.last().is_some_and(|it| self.digested.contains(&(*it, is_subkey)));
+            let is_digested = |above: &[Key]| {
+                !is_whole && self.digested.iter().any(|it| it.0[..] == *above && it.1 == is_subkey)
+            };
             chain
                 .iter()
                 .position(|it| *it == key)

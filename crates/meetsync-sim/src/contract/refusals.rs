@@ -91,8 +91,9 @@ impl Record {
     fn is_warned(&self, question: &Question, named: Option<Key>) -> bool {
         let lacks = |met: &Rc<Met>| met.warnings.borrow().lack_roster(&self.held, question);
         let calls_revoked = |met: &Rc<Met>| {
-            named.is_some_and(|key| met.warnings.borrow().call_revoked(&self.held, question, key))
-                && self.whole_meetings().all(|whole| whole.began <= met.last_call.get())
+            named.is_some_and(|key| {
+                met.warnings.borrow().call_revoked(&self.held, question, key, met.is_whole.get())
+            }) && self.whole_meetings().all(|whole| whole.began <= met.last_call.get())
         };
         let is_recent = |met: &&Rc<Met>| self.time.now() <= met.last_call.get() + self.terms.period;
         let mut recent = self.meetings.iter().filter(is_recent);

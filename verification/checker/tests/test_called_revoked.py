@@ -1,0 +1,48 @@
+"""A cut meeting explains a refusal only about a key that the peer is above, and may have held revoked."""
+import unittest
+
+from ..judge import freshness, judge
+from .limits import FIRST, Limits
+from .story import COMPLETE, CUT, stale
+
+
+class CalledRevoked(Limits):
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """b has agreed with d. Then it meets a, which holds the revocation of T, the admin of K."""
+        carrier = self.said("the carrier", "a")
+        for device in self.DEVICES:
+            self.start(device, *FIRST, "ek")
+            self.link(device)
+        self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
+        self.time += 1
+        self.hand_in(self.said("the holder", carrier), "rt")
+        if outcome := self.said("the meeting", CUT):
+            self.call("b", "meetings", outcome, address=carrier)
+        self.time += 1
+        self.ask("b", "trusted", stale("not_agreed", subtree=self.said("it names", "T")), None, key=self.said("asked", "K"))
+        for device in self.DEVICES:
+            self.follow(device)
+
+
+class Refusals(unittest.TestCase):
+    def is_explained(self, lies):
+        found = judge([CalledRevoked(lies).events], 0.001, [freshness]).violations
+        return not any("not_agreed" in each for each in found.get(freshness.AVAILABLE, ()))
+
+    def test_the_named_key_and_those_below_it_may_be_refused(self):
+        for key in "TK":
+            self.assertTrue(self.is_explained({"asked": key}), key)
+
+    def test_nothing_else_is(self):
+        for lies in (
+            {"asked": "C"},
+            {"it names": "K"},
+            {"the meeting": None},
+            {"the meeting": COMPLETE},
+            {"the carrier": "d"},
+            {"the holder": "d"},
+        ):
+            self.assertFalse(self.is_explained(lies), lies)
