@@ -1,12 +1,12 @@
 # An independent check of the roster names, the gap's marker and the carrier's account
 
-It covers the fixes of bugs 771, 4000, 6311, 6903, 6904, 6907, 7105 and 7201, and every test and judge that changed with them. Its author wrote none of those. It found three bugs:
+It covers the fixes of bugs 771, 4000, 6311, 6903, 6904, 6907, 7105 and 7201, and every test and judge that changed with them. Its author wrote none of those. It dealt with three bugs:
 
 | bug | what | state |
 | --- | --- | --- |
 | [8700](../bugs/bug-8700-a-wipe-and-a-move-forget-removals.md) | a wrong yes after a wipe and a move of the second folder | fixed by this check, so with no second reader |
 | [8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md) | a wrong yes after a wipe and the loss of one more file | open |
-| [8702](../bugs/bug-8702-a-clear-status-beside-a-witnesss-gap.md) | a clear status beside refusals | fixed by this check, so with no second reader |
+| [7301](../bugs/bug-7301-the-status-misses-a-witnesss-gap.md) | a clear status beside refusals | fixed by this check, so with no second reader |
 
 ## Losses, on real daemons
 
