@@ -5,3 +5,4 @@ pub mod allowances;
 pub mod dead_subtrees;
 pub mod floods;
 pub mod going_round;
+pub mod notices;
