@@ -393,7 +393,10 @@ impl Openings {
         let mut marks = Vec::new();
         for at in view.revoked_beyond(tally, self.mine.log_end).into_iter().take(most) {
             let revoking = view.read(at)?;
-            if revoking.fact.revoked_key().is_some_and(|key| !self.mine.keys.contains(&key)) {
+            // The list also has keys that were cut off later, and their revocations may not be offered.
+            if let Some(key) = revoking.fact.revoked_key().filter(|key| !self.mine.keys.contains(key))
+                && view.is_enrolled(&key)?
+            {
                 marks.extend(first_mark(view, revoking)?);
             }
         }
