@@ -1,6 +1,6 @@
 # Bug 8100: many thieves who enroll their keys in advance still slow revocations
 
-Status: open (stall). It takes dozens of stolen admins who enroll keys, wait until those have spread, and then revoke them a few at a time. An honest revocation then takes up to about 2 round trips beside 30 of them, and a burst, or one beside 100 of them, up to 15. Revoke the thieves.
+Status: open (stall). It takes dozens of stolen admins who enroll keys, wait until those have spread, and then revoke them a few at a time. An honest revocation then takes up to about 3 round trips beside 30 of them, and a burst, or one beside 100 of them, up to 16. Revoke the thieves.
 
 No answer is wrong, and nothing is lost. It is what remains of [bug 1751](bug-1751-a-live-flood-slows-revocations.md), and no fix bred it.
 

@@ -16,7 +16,7 @@ And its junk is in the announced count and sketch, so neither decoding nor [gues
 
 ## The ranks
 
-The store keeps the last 768 to 960 revocations of roots, admins and devices (`store/lookups/crowds.rs`), at the end of the manifest: up to about 30 KB. A store of an earlier release fills the list from its recently revoked keys when it opens.
+The store keeps the last 768 to 960 revocations of roots, admins and devices (`store/lookups/crowds.rs`), at the end of the manifest: up to about 30 KB. A store of an earlier release begins with an empty list, unless its index is rebuilt. Its places then go by recency and the shares, and its tally counts none.
 
 - A subtree's **load** is the number of its revocations in a row, with at most 4 MB of log between one and the next. So a team that gathers hundreds over the years is no crowd. A child adds at most 4 to its parent's load, so a flooded team does not make a crowd of its region. A region's load counts a quarter.
 - A revocation's **weight** is the greatest load above it. Its **rank** is the number of later ones that weigh at most four times as much. There is no threshold to stay under: a thief competes as an equal only while it is as light as the honest key.
@@ -35,7 +35,35 @@ A peer that counts more pushes as many of its latest arrivals. It works out the 
 Round trips in virtual time, with no time for work, the worse of the two directions (`revocations_cross/around_crowds.rs`, the ignored test `table`). Every third thief is a coordinator who invents a team for each key. The junk reaches the carrier after the honest revocations.
 "Before" is the same build with the ranks and the tally switched off. **The columns for 1 and 4 keys are the ranks' gain wherever they show 0.73, and all else is the tally's.** "Never" is over 30.
 
-The table follows with the last measurements.
+| junk | thieves | keys of each that both sides hold; that each side alone holds | 1 key, before → now | 4 | 25 | 200 | 200 of one team |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new keys | 1 | 0; 100 | 0.73 → 0.73 | 3.21 → 0.73 | 3.48 → 1.86 | 5.91 → 3.87 | 9.88 → 3.90 |
+| new keys | 1 | 300; 100 | 0.73 → 0.73 | 2.35 → 0.73 | 2.67 → 1.93 | 7.37 → 3.96 | 7.51 → 3.98 |
+| new keys | 1 | 300; 600 | 0.73 → 0.73 | 2.35 → 0.73 | 2.67 → 1.93 | 8.23 → 3.96 | 8.45 → 3.98 |
+| new keys | 8 | 50; 30 | 3.78 → 0.73 | 3.82 → 0.73 | 4.05 → 1.87 | 18.05 → 3.87 | never → 3.92 |
+| new keys | 30 | 40; 10 | 3.78 → 0.73 | 3.82 → 0.73 | 4.09 → 1.87 | never → 3.87 | never → 3.92 |
+| new keys | 30 | 40; 1 | 3.94 → 0.73 | 3.98 → 0.73 | 4.20 → 1.87 | 6.30 → 3.87 | 6.49 → 3.92 |
+| new keys | 30 | 0; 1 | 3.02 → 1.66 | 3.07 → 1.78 | 3.34 → 1.94 | 5.79 → 3.91 | 5.79 → 3.91 |
+| new keys | 100 | 20; 3 | 13.01 → 0.73 | never → 0.73 | never → 1.87 | never → 3.87 | never → 3.92 |
+| enrolled long before | 1 | 0; 100 | 0.73 → 0.73 | 3.40 → 1.64 | 3.73 → 1.88 | 6.97 → 3.89 | 10.61 → 3.91 |
+| enrolled long before | 1 | 300; 100 | 0.73 → 0.73 | 2.38 → 1.64 | 3.02 → 1.96 | 8.66 → 3.97 | 9.58 → 3.98 |
+| enrolled long before | 1 | 300; 600 | 0.73 → 0.73 | 2.38 → 1.64 | 3.02 → 1.96 | 13.08 → 3.97 | 13.92 → 13.66 |
+| enrolled long before | 8 | 50; 30 | 3.83 → 0.73 | 4.11 → 1.64 | 5.08 → 1.89 | 14.03 → 3.92 | 14.33 → 3.92 |
+| enrolled long before | 30 | 40; 10 | 4.30 → 1.64 | 5.74 → 1.67 | 5.79 → 1.89 | 15.74 → 14.21 | 19.11 → 3.92 |
+| enrolled long before | 30 | 40; 1 | 3.51 → 1.64 | 3.75 → 1.67 | 3.97 → 1.91 | 6.20 → 3.91 | 6.37 → 3.92 |
+| enrolled long before | 30 | 0; 1 | 3.05 → 3.05 | 3.27 → 3.27 | 3.54 → 3.54 | 6.03 → 6.03 | 6.00 → 3.91 |
+| enrolled long before | 100 | 20; 3 | 12.41 → 12.45 | 12.59 → 12.64 | 12.97 → 12.99 | 16.15 → 16.16 | 18.87 → 6.32 |
+
+On real processes with 3 million facts, from `scripts/speed meetings --quick --seed 1`, as the median and the slowest of 45 to 120 meetings. Each is one run, on four cores of a machine with a load of 100 to 135, so **no target is shown to be met**:
+
+| | before | first form | last form | target for the slowest 1% |
+| --- | --- | --- | --- | --- |
+| 1 key beside 1 to 30 thieves | 1.34; 9.35, in the benchmark's own first run | 0.92; 1.26. At a load of 160: 1.07; 1.82 | 0.96; 1.43 | 1.2 |
+| 25 keys beside them | 6.43; 9.19 | 3.3; 4.56 | 3.11; 3.95 | 2.5 |
+| 25 keys with no flood | | 2.6; 3.42 | | |
+| 1 to 4 keys with no flood | 0.88; 1.11 | | | 0.9 |
+
+Not measured: 200 keys on real processes, meetings with a peer of 0.2.0, and the processor time that the ranks add to a meeting or to a flood's commits.
 
 ## What failed, and wrong guesses
 
@@ -46,7 +74,8 @@ The table follows with the last measurements.
 | Crowds can be left out of the tally | A crate of 200 from one team then took 6 to over 30, as before. Hence *m* |
 | Pushing ahead of the names is enough | On real processes the push left only after 5 to 35 ms of work on crowds and names, and behind 1 KB of second sketch and probes. 25 keys beside thieves took 3.3 at the median, where 2.6 was the figure without thieves on that busy machine |
 | The peer's second sketch can be answered during the push | The names then went ahead of most of it: 5.2 to 5.4 for 200 keys |
-| A region's load should count an eighth | Ten coordinators with 40 keys each then weighed as little as an honest region |
+| An earlier release's store can fill the list when it opens | That looked keys up in tables that still awaited their conversion, and took the store for damaged ([bug 8102](../bugs/bug-8102-filling-the-crowds-broke-old-stores.md)). It was removed |
+| A region's load should count an eighth | Ten coordinators with 40 keys each then weighed as little as an honest region. A quarter did not mend that either: one key still takes 1.64 there |
 
 ## What is left
 
@@ -56,4 +85,4 @@ The table follows with the last measurements.
 - If both sides have more than five honest revocations as well as a flood, the tally shows only a part of them.
 - A device that got all its revocations together with their keys counts none. Beside a flood its peers then push it up to 32 that it has, 2.3 KB a meeting, until it learns of a new one.
 - No path of `reply.rs` could be deleted: a tally proves nothing, and peers of 0.2.0 send none.
-- One to four keys with no flood are as fast as before. They nearly always have their places, and take 0.73 with no time for work, so their tail lies in the two commits' work and the scheduler.
+- One to four keys with no flood are as fast as before. None of 120 meetings missed its place, since the slowest took 1.11 and a miss costs 1.6 or more. They take 0.73 with no time for work, so the tail is work or waiting for a core. It was not profiled.

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::{Date, Key};
-use crate::store::{Position, Record, Result, View};
+use crate::store::{Position, View};
 
 /// A revocation that lies this close behind its key's enrollment in the log came together with it.
 pub(crate) const TOGETHER_BYTES: Position = 4 << 10;
@@ -254,28 +254,6 @@ impl View {
             .filter(|at| *at < before)
             .take(surplus)
             .collect()
-    }
-
-    /// The manifest of an earlier release has only the list of the recently revoked keys.
-    pub(in crate::store) fn backfill_crowds(&mut self) -> Result<()> {
-        if !self.crowds.entries.is_empty() {
-            return Ok(());
-        }
-        let mut crowds = Crowds::default();
-        for first_subtree in self.recently_revoked_subtrees().iter().rev() {
-            if let Some(key) = first_subtree.last()
-                && let Some(Record { fact, at, .. }) = self.revoking(key)?
-            {
-                crowds.insert(
-                    (at, fact.date()),
-                    first_subtree,
-                    self.enrolled_at(key)?,
-                    self.caps.recently_revoked,
-                );
-            }
-        }
-        self.crowds = crowds.into();
-        Ok(())
     }
 }
 
