@@ -30,9 +30,11 @@ One run each, seed 1, stores of 100,000 facts in memory. The depot had 4 cores a
 | before | 200 | about 100, until all were complete | 5,285 in a round and a half, when the run was stopped | | | | |
 | the queue, shares of memory | 500 | 91 | 839 | 24 | 149 | 145 | 96 |
 | the queue, memory by the crowd | 200 | 30 | 72 | 30 | 129 | 114 | 31 |
+| as landed | 200 | 34, until all were complete | 77 | 31 | 116 | 116 | 39 |
 
-In the last run, over both rounds, 6 meetings were cut for memory, since the first callers were at work before the rest had been admitted. Callers in their handshakes now count towards a crowd.
-The other 111 were ended by the depot, and that run did not record whether they still lacked a revocation.
+In the first run with memory by the crowd, over both rounds, 6 meetings were cut for memory, since the first callers were at work before the rest had been admitted. Callers in their handshakes now count towards a crowd.
+As landed, none was cut for memory. Of the 77 that the depot ended, 75 had all the revocations and called again for the rest. **The feeds of the other 2 had not shown them all 0.2 s later.**
+That was not traced: a starved caller may be that late with its feed, move under 4 KiB in 10 s, or wait 30 s in the queue. 500 callers were not run again.
 
 A profile of the depot with 40 callers (108 ms each): packing facts 34%, decoding sketches and finding their items 15%, the API's questions 8%, and 4% for counting memory. Searches of the index are spread through all of them.
 Every caller is sent the same facts, so the next step is to keep their packed form.

@@ -37,6 +37,7 @@ All of it is in the library. With one thread nothing ever pauses, so the simulat
 | the pause and the lock's order | 114 to 127 | 1.06 | 5.5 | |
 | the same again | 120 to 79 | 1.09 | 6.8 | 59, 155, 255 |
 | with the restart | 79 to 73 | 0.98 | 8.2 | 6.5, 121, 230 |
+| as landed, with no restart | 101 to 62 | 1.13 | 7.4 | |
 
 The wait for the lock is most of the tail. The restart shortens the usual wait, and leaves the tail as it was. The likely cause, which was not traced: the row brings a revocation about as often as an import takes to stage, so the
 restarts run out. Without a cap a thief's stream of revocations would starve every import. So it was left out, as a risk with no gain for the slowest 1%. Where revocations are rare it should help, which was not measured.
