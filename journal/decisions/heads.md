@@ -43,7 +43,7 @@ Real processes of the development profile, 3 million facts, 140,000 behind, each
 
 At a load of 100 to 200, the link carried a quarter to two thirds of its usual bytes. Release 0.2.0 gave a device its 140,000 facts in one complete meeting, in either role. A cold walk took 200 to 440 ms.
 
-**The weak link gains little.** On 250 kbit/s with 120 ms round trips, the plain backlog gave 2, 3, 132, 145, 145, 145, 145, 145, 272, 292, 319 and 319 of 2,500 teams in twelve meetings of 3 s. That is one run, of the last build in the table, at a load average of about 20, with three peers in turn. No roster was wrong, and every answered team denied its removed member. A meeting carried 70 to 84 KB and 185 to 327 facts. Why most meetings added few teams was not traced. The run used the lab's link code in a small program of its own, so `meetsync-lab link --weak` has not been run.
+**The weak link gains little.** On 250 kbit/s with 120 ms round trips, the plain backlog gave 2, 3, 132, 145, 145, 145, 145, 145, 272, 292, 319 and 319 of 2,500 teams in twelve meetings of 3 s. That is one run, of the last build in the table, at a load average of about 20, with three peers in turn. No roster was wrong, and every answered team denied its removed member. A meeting carried 70 to 84 KB and 185 to 327 facts. Why most meetings added few teams [was traced later](heads-on-a-weak-link.md). The run used the lab's link code in a small program of its own, so `meetsync-lab link --weak` has not been run.
 
 ## What the tests found
 

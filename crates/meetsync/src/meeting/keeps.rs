@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use super::codec::List;
+use super::codec::{List, WireSpan};
 use super::message::Message;
 use super::parameters::Parameters;
 use super::progress::{MeetingProgress, span_bytes};
@@ -73,6 +73,19 @@ impl Keeps {
         }
         notices.truncate(UNKEPT_NOTICES);
         Ok(notices)
+    }
+
+    /// What a leader says last. A follower of release 0.2.0 would otherwise wait for questions about spans that this side
+    /// does not keep, and report the meeting as cut. Nobody vouches for them, so no answer can rest on it.
+    pub fn closing(
+        host: &Host,
+        parameters: &Parameters,
+        progress: &MeetingProgress,
+    ) -> Result<Option<Message>> {
+        let is_due = parameters.side == Side::Listener
+            && progress.is_complete()
+            && is_kept_more_widely_by_earlier_rule(host, parameters)?;
+        Ok(is_due.then(|| Message::Agreed { span: WireSpan::of(&address::beyond_members()), vouches: false }))
     }
 
     pub fn peers(&self) -> Option<&Keep> {
@@ -159,4 +172,14 @@ impl Keeps {
         self.is_final = is_final;
         Ok(())
     }
+}
+
+/// Whether this device is partial, and a peer of release 0.2.0 would take it to keep more than it does. A whole peer does
+/// not say which rule it goes by.
+pub fn is_kept_more_widely_by_earlier_rule(host: &Host, parameters: &Parameters) -> Result<bool> {
+    let Some(keep) = host.ledger.store().keep().filter(|_| !parameters.does_peer_keep_narrowly) else {
+        return Ok(false);
+    };
+    let trust = host.ledger.trust()?;
+    Ok(trust.kept_spans_by(KeepRule::Earlier, keep)? != trust.kept_spans(keep)?)
 }

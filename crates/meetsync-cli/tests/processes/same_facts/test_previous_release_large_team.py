@@ -8,8 +8,8 @@ import unittest
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import NO, YES, Device, ProcessTest
+from test_memory_for_orphans import orphan
 from test_previous_release import PREVIOUS, TEAM, Previous
 
 
@@ -23,12 +23,12 @@ def carry(source, sink, most_bytes):
 
 @unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
 class LargeTeam(ProcessTest):
-    def begin(self, root):
+    def begin(self, root, role="device"):
         root.ok("found")
         self.root, self.network = root.serve(), bytes.fromhex(root.ok("status")["network"])
         self.unlisted = [self.enroll("device", TEAM)[1] for _ in range(30)][0]["body"]["key"]
         self.phone, request = root.request("phone", "--keep", TEAM)
-        self.phone.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM)["welcome"])
+        self.phone.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM, "--role", role)["welcome"])
         for region in range(20):
             self.add_subkeys(*self.enroll("admin", f"south{region}"), 1000)
         self.sign_roster(1)
@@ -87,9 +87,58 @@ class LargeTeam(ProcessTest):
     def test_control_a_depot_of_this_release_sends_nothing_twice(self):
         self.assert_an_idle_meeting_is_short(Device(self, "root"))
 
-    @known_issue(7102, "it is sent the other regions again")
     def test_nor_does_one_of_the_previous_release(self):
         self.assert_an_idle_meeting_is_short(Previous(self, "root"))
+
+    def test_orphans_cross_both_ways_though_the_phone_hangs_up(self):
+        self.begin(Previous(self, "root"))
+        for device in (self.root, self.phone):
+            self.assertEqual(device.api("POST", "/v1/facts", {"facts": [orphan(self.network)]})[0], 200)
+        report = self.phone.ok("meet", self.root.address)
+        self.assertEqual([report[name] for name in ("outcome", "facts_received", "facts_sent")], ["partial", 1, 1])
+        self.assertLess(report["bytes_received"], 100_000)
+
+    def test_so_do_revocations_and_removals(self):
+        self.begin(Previous(self, "root"), "admin")
+        teams, fallen = [TEAM, f"{TEAM}/other"], [self.enroll("device", TEAM)[0] for _ in range(2)]
+        for version, members in [(2, [self.phone.key, self.unlisted]), (3, [self.phone.key])]:
+            self.phone.ok("meet", self.root.address)
+            for device, team in zip((self.root, self.phone), teams, strict=True):
+                roster = {"team": team, "version": version, "members": members, "even_if_stale": True}
+                self.assertEqual(device.api("POST", "/v1/rosters", roster)[0], 200)
+        keys = [secret.public_key().public_bytes_raw() for secret in fallen]
+        for device, secret, key in zip((self.root, self.phone), fallen, keys, strict=True):
+            unsigned = b"\3\2" + self.network[:4] + b"\1" + key + bytes(4) + key + b"\0"
+            revocation = unsigned + secret.sign(b"meetsync\1" + self.network + unsigned)
+            self.assertEqual(device.api("POST", "/v1/facts", {"facts": [revocation.hex()]})[0], 200)
+        self.assertLess(self.phone.ok("meet", self.root.address)["bytes_received"], 100_000)
+        for device in (self.root, self.phone):
+            self.assertEqual([device.run("check", self.unlisted, "--team", team).returncode for team in teams], [NO, NO])
+            self.assertEqual([device.run("check", key.hex()).returncode for key in keys], [NO, NO])
+
+    def assert_an_empty_one_that_dials_the_phone_gets_no_answer(self, *keep):
+        self.begin(Previous(self, "root"))
+        empty = Previous(self, "empty")
+        request = empty.ok("join", self.root.ok("invite")["invitation"], "--name", "empty", *keep)["request"]
+        empty.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM)["welcome"])
+        empty.serve()
+        for _ in range(2):
+            empty.run("meet", self.phone.address)
+            self.assertFalse(empty.ok("status")["confirmed"])
+            for team in (TEAM, "south0"):
+                self.assertNotIn(empty.run("check", self.phone.key, "--team", team).returncode, (YES, NO))
+
+    def test_the_phones_last_agreement_catches_up_no_empty_depot(self):
+        self.assert_an_empty_one_that_dials_the_phone_gets_no_answer()
+
+    def test_nor_an_empty_phone_that_keeps_the_network_by_the_earlier_rule(self):
+        self.assert_an_empty_one_that_dials_the_phone_gets_no_answer("--keep", TEAM)
+
+    def test_a_meeting_that_the_depot_dials_is_not_cut(self):
+        self.begin(Previous(self, "root"))
+        self.sign_roster(2)
+        self.assertEqual(self.root.ok("meet", self.phone.address)["outcome"], "partial")
+        self.assertEqual(self.phone.ok("roster", "show", TEAM)["roster"]["version"], 2)
 
 
 if __name__ == "__main__":

@@ -24,6 +24,9 @@ use crate::store::{Position, Subtree, Topic, View};
 
 /// So many pages are asked for or on their way at a time. That keeps a radio busy, and a cut wastes few lists.
 const PAGES_AT_ONCE: usize = 3;
+/// And none while so many heads are expected, and one more for each that has come. A weak link carries about two pages in
+/// a meeting, and further lists would be wasted.
+const FIRST_HEADS_AHEAD: usize = 96;
 /// A thief can make every page of its own differ by one head. So beyond their first bytes, lists wait for facts to cross.
 const FIRST_LIST_BYTES: u64 = 8 << 10;
 const FACT_BYTES_PER_LIST_BYTE: u64 = 2;
@@ -41,6 +44,7 @@ pub struct Fetching {
     /// The pages of which heads were wanted, in order, and for how many of them the peer has sent what it will.
     wanted: Vec<u8>,
     sent: usize,
+    wanted_heads: usize,
     pub wanted_within_share: u64,
     /// The pages that are the same here, or have been listed.
     known: Spans,
@@ -85,6 +89,7 @@ impl Fetching {
             asked: Vec::new(),
             wanted: Vec::new(),
             sent: 0,
+            wanted_heads: 0,
             wanted_within_share: 0,
             turns,
             known,
@@ -100,8 +105,13 @@ impl Fetching {
         // A page counts for the part of it that is missing, so that a few slow heads hold up no others.
         let coming =
             self.awaited.values().flatten().filter(|(page, _)| self.wanted[self.sent..].contains(page));
+        let coming = coming.count();
+        // The side that is ahead would only fill the link with lists.
+        let at_once = if self.wanted.is_empty() { 1 } else { PAGES_AT_ONCE };
+        let expected = coming + self.asked.len() * self.wanted_heads / self.wanted.len().max(1);
         if self.list_bytes > most_bytes
-            || self.asked.len() + coming.count() / (MAX_PAGE_HEADS / 2) >= PAGES_AT_ONCE
+            || self.asked.len() + coming / (MAX_PAGE_HEADS / 2) >= at_once
+            || expected >= FIRST_HEADS_AHEAD + (self.wanted_heads - coming)
         {
             return None;
         }
@@ -143,6 +153,7 @@ impl Fetching {
         if self.turns[usize::from(page)] <= LAST_TURN_WITHIN_SHARE {
             self.wanted_within_share += wanted.len() as u64;
         }
+        self.wanted_heads += wanted.len();
         self.wanted.extend((!wanted.is_empty()).then_some(page));
         Ok((!wanted.is_empty()).then(|| HeadsMessage::Want(page, wanted.into_iter().collect())))
     }

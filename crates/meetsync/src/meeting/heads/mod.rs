@@ -110,6 +110,10 @@ impl Heads {
         self.began_at.is_some()
     }
 
+    pub fn awaits_index(&self) -> bool {
+        self.have_begun() && self.fetching.is_none()
+    }
+
     /// Whether heads or their lists are on their way in either direction. A further message is then sure to follow.
     pub fn are_moving(&self) -> bool {
         let is_serving = self.offering.as_ref().is_some_and(|offering| offering.is_serving);

@@ -57,6 +57,7 @@ pub struct OrphanSwap {
     expected: Option<Fingerprint>,
     rounds: usize,
     early: Early,
+    is_hurried: bool,
     /// The revoked admins and devices are agreed, so both sides know the signers that are revoked.
     pub has_agreed_on_falls: bool,
     /// The live admins and devices have crossed too.
@@ -150,6 +151,7 @@ impl OrphanSwap {
             } else {
                 Early::Unwanted
             },
+            is_hurried: false,
             has_agreed_on_falls: false,
             knows_signers: false,
             lacked_signers: false,
@@ -183,6 +185,18 @@ impl OrphanSwap {
     /// The first fingerprints were the same, and those cover the revoked keys.
     pub fn note_same(&mut self) {
         self.is_needless = true;
+    }
+
+    /// For a follower whose leader will not stop asking. It calls for the early round, and needs no other once all
+    /// `is_agreed` and both sides hold the same orphans.
+    pub fn do_without_last_round(&mut self, is_agreed: bool) {
+        if self.may_page_subkeys
+            && !std::mem::replace(&mut self.is_hurried, true)
+            && self.early == Early::Unwanted
+        {
+            self.early = Early::Wanted;
+        }
+        self.is_needless |= is_agreed && self.rounds == 0 && self.is_none_lacking();
     }
 
     /// Whether nothing more is to be swapped, unless another round begins.

@@ -25,6 +25,11 @@ impl Estimator {
         Self { count: counts.count, ones: counts.ones[..counters].to_vec().into() }
     }
 
+    /// Of more items than any store has.
+    pub fn endless() -> Self {
+        Self { count: u32::MAX.into(), ones: ByteBuf::new() }
+    }
+
     pub fn count(&self) -> u64 {
         capped(self.count)
     }

@@ -14,6 +14,7 @@ mod leader;
 mod lookahead;
 mod open;
 mod own_teams;
+mod putting_off;
 mod sketching;
 mod summary;
 mod sweeps;
@@ -178,6 +179,11 @@ impl Reconciler {
     /// Whether this is a partial follower whose leader knows no such devices, and would wait for an answer for ever.
     pub fn is_asked_too_much(&self) -> bool {
         matches!(self, Self::Follower(follower) if follower.is_asked_too_much)
+    }
+
+    /// Whether this is a partial follower that has put off questions about what it does not keep.
+    pub fn has_put_off(&self) -> bool {
+        matches!(self, Self::Follower(follower) if follower.putting_off.has_begun())
     }
 
     /// Whether the first fingerprints showed that nothing differs.

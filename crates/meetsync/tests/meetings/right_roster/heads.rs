@@ -1,13 +1,15 @@
 //! A device that is far behind answers once it has each admin's highest rosters, and never wrongly.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meetsync::fact::{Body, Fact, Role, Scope};
 use meetsync::meeting::wire::{HeadsMessage, Message, Offer};
 use meetsync::platform::work;
 use meetsync::{Allowances, Caps, Device, Outcome, Platform, Settings, Side, Staleness, WhenStale};
-use meetsync_testkit::link::{both_ways, channel, meet};
+use meetsync_testkit::link::{Meeting, both_ways, channel, meet};
 use meetsync_testkit::network::{count_held, give, maintain, open_caught_up, settings};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{FaultyDisk, Member, Model, Network};
 
 use crate::same_facts::partial_devices::{caught_up, keeping};
@@ -129,6 +131,25 @@ fn one_short_meeting_gives_every_teams_roster_and_denies_the_removed() {
 
         let [dialer, listener] = order([&behind, &ahead]);
         scene.net.meet(dialer, listener, 60.0).assert_both(Outcome::Complete);
+    });
+}
+
+/// One slice of history and its sketch would take half of it.
+#[test]
+fn so_does_one_on_a_weak_link() {
+    let scene = Scene::new();
+    let weak =
+        Speed { byte: Duration::from_micros(32), round_trip: Duration::from_millis(120), ..Speed::STANDARD };
+    both_ways(|order| {
+        let (behind, ahead) = (scene.behind(&[]), scene.ahead(&[]));
+        Meeting::over_radio(
+            order([&behind, &ahead]),
+            weak,
+            Duration::from_millis(1400),
+            &scene.net.clock,
+            || false,
+        );
+        assert_eq!(scene.refused(&behind, &[]), NONE);
     });
 }
 
@@ -360,6 +381,18 @@ fn a_phone_that_keeps_one_region_gets_its_heads_first() {
     scene.net.clock.advance(settings().stale_after);
     scene.meet_for(2.0, &phone, &scene.ahead(&more));
     assert_eq!(scene.refused(&phone, &[]), Vec::from_iter((0..TEAMS).filter(|team| team % REGIONS > 0)));
+}
+
+#[test]
+fn so_does_one_whose_backlog_is_spread_over_many_small_subtrees() {
+    let scene = Scene::new();
+    let regions = Vec::from_iter((1..REGIONS).map(|region| format!("far{region}")));
+    let kept = Vec::from_iter(regions.iter().map(String::as_str).chain(["r0"]));
+    let phone =
+        caught_up(&scene.net, &scene.net.teams[0][2], &kept, &scene.net.device(&scene.net.root, &scene.past));
+    scene.net.clock.advance(settings().stale_after);
+    scene.meet_for(2.0, &phone, &scene.ahead(&[]));
+    assert_eq!(scene.refused(&phone, &[]), Vec::from_iter((0..TEAMS).step_by(REGIONS)));
 }
 
 /// Within the cap, and beyond it. The thief signs again before each meeting.

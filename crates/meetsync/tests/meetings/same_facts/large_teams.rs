@@ -102,6 +102,21 @@ fn a_new_member_costs_no_more_reads_beside_thousands_that_a_root_has_enrolled() 
 }
 
 #[test]
+fn a_phone_that_dials_gets_a_new_fact_in_few_bytes_however_many_a_root_has_enrolled() {
+    let net = Network::new();
+    let own = tablets(&net, &net.root, TEAM, 300);
+    let subkeys = Vec::from_iter(own.iter().map(|it| net.enroll(it, Role::Subkey)));
+    let depot =
+        net.device(&net.root, &[enrollments(&own), enrollments(&subkeys), net.filler_in(1..4, 50)].concat());
+    let phone = caught_up(&net, &own[0], &[TEAM], &depot);
+    let new = [net.enroll(&own[7], Role::Subkey).enrollment()];
+    give(&depot, &new);
+    let bytes = net.meet(&phone, &depot, 3.0).assert_both(meetsync::Outcome::Partial).bytes;
+    assert_eq!(count_held(&phone, &new), 1);
+    assert!(bytes < 12_000, "{bytes}");
+}
+
+#[test]
 fn two_phones_that_know_different_members_of_a_large_team_end_with_all_of_both() {
     let net = Network::new();
     let halves = [(); 2].map(|()| tablets(&net, &net.root, TEAM, 40));

@@ -1,11 +1,14 @@
 //! The leader, which is the listener: it keeps the queue of spans, and decides which to ask about when.
 
+mod before_history;
 mod dividing;
+mod pieces;
 mod resuming;
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use pieces::pieces;
 pub use resuming::CutSearches;
 
 use super::concurrent_changes::ConcurrentChanges;
@@ -15,18 +18,17 @@ use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::summary::Summary;
 use super::sweeps::Sweeps;
-use super::task::{SpanSize, Task, most_beside_others};
+use super::task::{Task, most_beside_others};
 use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, HISTORY_PART, MAX_OPEN_SPANS,
+    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, MAX_OPEN_SPANS,
     NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
-use crate::meeting::progress::MeetingProgress;
 use crate::meeting::schedule::{FairQueue, Schedulable};
-use crate::meeting::{Failure, Host, Result};
+use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Counts;
 use crate::store::{Subtree, View};
@@ -57,10 +59,7 @@ pub struct Leader {
     waiting: Option<resuming::CutSearch>,
     /// Some span differs too much to be sure of finishing.
     pub has_backlog: bool,
-    /// Some span differs by more than a short meeting can carry.
-    has_large_backlog: bool,
-    /// So does one of the first, even without its largest part. One subtree's flood cannot do that.
-    is_backlog_spread: bool,
+    backlog: before_history::Backlog,
     /// What its questions about history were expected to move while heads or members had the link, and what had crossed
     /// when that began.
     history_beside_heads: Option<(u64, u64)>,
@@ -92,8 +91,7 @@ impl Leader {
             halvings: 0,
             waiting: None,
             has_backlog: false,
-            has_large_backlog: false,
-            is_backlog_spread: false,
+            backlog: Default::default(),
             history_beside_heads: None,
             has_finished: false,
             is_same: false,
@@ -244,7 +242,7 @@ impl Leader {
             {
                 let is_backlog = difference.len() as u64 > context.caps().own_teams_first_from;
                 self.has_backlog |= is_backlog;
-                self.has_large_backlog |= difference.len() as u64 > context.caps().heads_from;
+                self.backlog.note(context, &open.task, [(&open.task.span, difference.len() as u64)]);
                 if open.task.level == 0 && is_backlog {
                     self.own_teams.split_from(&open.task.span);
                 }
@@ -336,7 +334,8 @@ impl Leader {
             return Ok(());
         }
         self.most_queued = context.caps().queued_spans + context.progress.unkept_spans();
-        while self.open.len() < MAX_OPEN_SPANS.into() {
+        self.ask_behind_begin(context)?;
+        while self.has_place() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.
             let unanswered = self.open.values().filter(|open| open.is_unanswered());
@@ -367,7 +366,7 @@ impl Leader {
                 task = task.join(neighbour);
             }
             let Some(task) = self.widened_if_cut_off(context, task)? else { continue };
-            let (pieces, is_history) = (context.progress.outside_full(&task.span), task.is_history());
+            let (pieces, is_history) = (pieces(context, &task.span)?, task.is_history());
             let bytes = if context.progress.covers(&task.span) {
                 0
             } else if pieces != [task.span.clone()] {
@@ -394,21 +393,6 @@ impl Leader {
                 .for_each(|(asked, _)| *asked += bytes);
         }
         Ok(())
-    }
-
-    /// Whether further history waits, for heads or for the members that go before them. It never waits for a subtree that
-    /// may be a flood, nor unless a message is sure to follow.
-    fn has_history_had_its_share(&mut self, context: &ExchangeContext) -> bool {
-        let are_heads_next =
-            !context.heads.have_begun() && !self.open.is_empty() && self.needs_heads(context.host);
-        if self.lookahead.is_lopsided
-            || !(are_heads_next || context.heads.have_priority(context.bytes_on_link()))
-        {
-            self.history_beside_heads = None;
-            return false;
-        }
-        let (asked, since) = *self.history_beside_heads.get_or_insert((0, context.bytes_on_link()));
-        HISTORY_PART * asked > context.bytes_on_link() - since
     }
 
     /// Widens a task to the whole cut-off subtree around it, if there is one. The sizes of its parts no
@@ -486,7 +470,7 @@ impl Leader {
             }
             End::GivenUp => return Ok(()),
             End::Declined { differing } => return self.divide_beside_declined(context, &task, differing),
-            End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
+            End::Failed if pieces(context, &task.span)? != [task.span.clone()] => task.failures,
             End::Failed => task.failures.saturating_add(1),
             End::MustDivide => Task::FAILURES_TO_DIVIDE,
             End::Undecoded
@@ -501,39 +485,14 @@ impl Leader {
         Ok(())
     }
 
-    /// Takes the `parts` into which an answer has divided `task`.
-    fn note_backlog(&mut self, context: &ExchangeContext, task: &Task, parts: &[(Span, SpanSize)]) {
-        let is_large =
-            |sizes: &[u64]| sizes.iter().copied().fold(0, u64::saturating_add) > context.caps().heads_from;
-        self.has_large_backlog |= is_large(&parts.iter().map(|(_, size)| size.difference).collect_vec());
-        // With a partial device, the kept spans take the place of the third question.
-        if task.level <= u8::from(context.is_limited()) {
-            let last_tier = parts.iter().filter(|(span, _)| Tier::of(&span.start) == Tier::Rest);
-            let sizes = last_tier.map(|(_, size)| size.difference).sorted().rev().skip(1).collect_vec();
-            self.is_backlog_spread |= is_large(&sizes);
-        }
-    }
-
-    /// Heads count only between witnesses.
-    fn needs_heads(&self, host: &Host) -> bool {
-        self.has_large_backlog && self.own_teams.has_peer_vouched && host.ledger.store().is_confirmed()
-    }
-
-    /// Whether it is time to compare heads. They count only along with the admins' slots. So the
-    /// members go first, and so does the usual difference if the backlog looks like one subtree's flood.
-    pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
-        let is_next = || {
-            self.is_backlog_spread && progress.has_settled_members() && self.own_teams.is_settled(progress)
-        };
-        self.needs_heads(host)
-            && !self.is_searching_for_revocations()
-            && (moved_bytes >= host.caps().ahead_of_heads_bytes || is_next())
-    }
-
     /// Whether other facts should stay off the link, since each step of the search would wait behind them.
     pub fn is_searching_for_revocations(&self) -> bool {
         self.urgent_asks <= URGENT_ASKS
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
+    }
+
+    fn has_place(&self) -> bool {
+        self.open.len() < MAX_OPEN_SPANS.into()
     }
 
     fn bytes_ahead(&self) -> u64 {
