@@ -5,6 +5,7 @@
 //! a sketch from which the other can tell what more to push once the handshake is done (`reply.rs`). This is only a
 //! shortcut: reconciliation finds whatever it misses.
 
+use super::comparing::Prepared;
 use super::tally;
 use crate::fact::{Fact, Key};
 use crate::ingest::Delivery;
@@ -30,6 +31,7 @@ pub struct Announced {
     pub(super) count: u32,
     pub(super) tally: Option<Tally>,
     pub(super) log_end: Position,
+    pub(super) prepared: Option<Prepared>,
 }
 
 /// This side's announcement, for link-up.
@@ -45,7 +47,7 @@ pub fn announce(view: &View) -> store::Result<(Announcement, Announced)> {
     let (latest, keys) = pack(view, view.recently_revoked()?, room)?;
     let tally = tally.filter(|_| latest.len() <= beside_tally);
     let announcement = Announcement { latest: latest.into(), count, cells, tally };
-    Ok((announcement, Announced { keys, count, tally, log_end: view.end() }))
+    Ok((announcement, Announced { keys, count, tally, log_end: view.end(), prepared: None }))
 }
 
 /// The message's number, two lengths, the `count`, the sketch and the tally.

@@ -3,6 +3,7 @@
 
 pub(super) mod admission;
 pub(super) mod channel;
+mod comparing;
 pub(super) mod crowds;
 pub(super) mod eager;
 pub(super) mod early;

@@ -1,7 +1,7 @@
 //! The reply to the peer's announcement: the revocations that it lacks beyond the five that it was announced.
 //! `journal/decisions/many-revocations.md` has the reasons.
 //!
-//! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest. No such guess
+//! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest (`comparing.rs`). No such guess
 //! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that
 //! it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name its own.
 //! Where the difference seems to lie in a few subtrees, a sketch without those comes before any names (`crowds.rs`).
@@ -13,10 +13,11 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 
+use super::comparing::{Comparison, Guessed, Summary};
 use super::crowds::{self, Apart};
 use super::eager::{self, Announced};
 use crate::fact::Key;
-use crate::meeting::codec::{ShortId, short};
+use crate::meeting::codec::ShortId;
 use crate::meeting::leftovers::probe::{first_mark, trusted_among};
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
@@ -27,9 +28,8 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::reconcile::{Difference, EagerPush};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Host, Result, Side};
-use crate::store::address::{self, Tier};
-use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{EnrollmentFilter, Item, Position, Subtree, Tally, View};
+use crate::store::address;
+use crate::store::{Item, Position, Subtree, Tally, View};
 
 #[derive(Default)]
 pub struct Replier {
@@ -72,14 +72,6 @@ pub struct Reply {
     pub last: Option<Message>,
 }
 
-/// What the peer lacks, by a guess that its sketch has confirmed.
-struct Guessed {
-    marks: Vec<Item>,
-    /// How many were enrolled after the first of those revocations.
-    new_keys: usize,
-    has_peer_news: bool,
-}
-
 /// What is known once the peer's sketch has failed to decode.
 struct Unfinished {
     openings: Openings,
@@ -92,8 +84,7 @@ struct Unfinished {
 /// What the two sides have told each other so far.
 struct Openings {
     mine: Announced,
-    their_count: u32,
-    their_sketch: Sketch,
+    theirs: Summary,
     /// Only beside a flood.
     their_tally: Option<Tally>,
     /// Where the log ended when the peer's was answered.
@@ -128,10 +119,7 @@ impl Replier {
         mine: Option<Announced>,
         theirs: &Announcement,
     ) -> Result<(Reply, EagerPush)> {
-        let Some(their_sketch) = Sketch::from_bytes(&theirs.cells).filter(|it| it.cells() == ANNOUNCED_CELLS)
-        else {
-            return Ok(Default::default());
-        };
+        let Some(theirs) = Summary::of(theirs) else { return Ok(Default::default()) };
         let tallies = mine.as_ref().and_then(|mine| mine.tally).zip(theirs.tally);
         let tallies = tallies.filter(|(own, their)| own.is_flooded || their.is_flooded);
         // Both sides know the two tallies and counts, so at most one waits.
@@ -143,28 +131,31 @@ impl Replier {
             }
         });
         let mine = mine.unwrap_or(Announced { log_end: view.end(), ..Announced::default() });
-        let (their_count, their_tally) = (theirs.count, tallies.map(|(_, their)| their));
-        let openings = Openings { mine, their_count, their_sketch, their_tally, replied_at: view.end() };
+        let their_tally = tallies.map(|(_, their)| their);
+        let mut openings = Openings { mine, theirs, their_tally, replied_at: view.end() };
         let many = EagerPush { are_many: true, ..EagerPush::default() };
 
-        if let Some(difference) = openings.decode(view)? {
-            let eager_push = describe(view, &difference)?;
-            // Near a sketch's limit the peer may have failed where this side has not, and would wait for names.
-            let may_wait =
-                !goes_second && eager_push.are_many && difference.missing.len() > EAGER_REVOCATIONS;
-            let keys = eager_push.cut_off.iter().filter_map(|subtree| subtree.last().copied()).collect_vec();
-            let messages = Vec::from_iter(may_wait.then(|| self.name(&keys)));
-            return Ok((
-                Reply {
-                    messages,
-                    marks: self.unannounced(view, &openings, difference.mine)?,
-                    has_all_lacked: true,
-                    ..Reply::default()
-                },
-                eager_push,
-            ));
-        }
-        let guessed = openings.guess(view, &[])?;
+        let guessed = match openings.theirs.compare(view, &mut openings.mine)? {
+            Comparison::Guessed(guessed) => guessed,
+            Comparison::Decoded(difference) => {
+                let eager_push = describe(view, &difference)?;
+                // Near a sketch's limit the peer may have failed where this side has not, and would wait for names.
+                let may_wait =
+                    !goes_second && eager_push.are_many && difference.missing.len() > EAGER_REVOCATIONS;
+                let keys =
+                    eager_push.cut_off.iter().filter_map(|subtree| subtree.last().copied()).collect_vec();
+                let messages = Vec::from_iter(may_wait.then(|| self.name(&keys)));
+                return Ok((
+                    Reply {
+                        messages,
+                        marks: self.unannounced(view, &openings, difference.mine)?,
+                        has_all_lacked: true,
+                        ..Reply::default()
+                    },
+                    eager_push,
+                ));
+            }
+        };
         // Pushing a crowd's new keys would hold up the first questions, even if they are guessed rightly.
         let is_due = guessed.as_ref().is_none_or(|guessed| guessed.new_keys > MANY_REVOCATIONS);
         let tallied = if is_due { openings.beyond_tally(view)? } else { Vec::new() };
@@ -309,7 +300,7 @@ impl Replier {
         self.awaits_answers = !trusted.is_empty();
         if let Some((openings, recent)) = self.postponed.take() {
             let view = host.view()?;
-            match openings.guess(&view, &trusted)? {
+            match openings.theirs.guess(&view, &openings.mine, &trusted)? {
                 Some(guessed) if guessed.are_keys_new(&view) => {
                     reply.messages.push(self.name(&guessed.keys(&view)?))
                 }
@@ -335,45 +326,10 @@ impl Replier {
 }
 
 impl Openings {
-    /// The difference between the two sides' marks, if the sketch shows it unaided.
-    fn decode(&self, view: &View) -> Result<Option<Difference>> {
-        // Failing takes far longer than decoding.
-        if count(view)?.abs_diff(self.their_count.into()) > ANNOUNCED_CELLS as u64 {
-            return Ok(None);
-        }
-        Ok(Difference::from_sketch(view, &Tier::RevokedMembers.span(), &self.their_sketch, &[])?)
-    }
-
-    /// The same on a guess: that the peer has revoked `their_news`, and lacks as many of this side's latest as then
-    /// make the counts add up.
-    fn guess(&self, view: &View, their_news: &[Key]) -> Result<Option<Guessed>> {
-        let with_theirs = count(view)? + their_news.len() as u64;
-        let lacking = with_theirs.saturating_sub(self.their_count.into());
-        let unexplained = u64::from(self.their_count).saturating_sub(with_theirs);
-        if lacking > MAX_GUESSED_REVOCATIONS || unexplained > ANNOUNCED_CELLS as u64 {
-            return Ok(None);
-        }
-        let (latest, mut marks) = (self.latest(view, lacking as usize)?, Vec::new());
-        for key in latest.iter().map(|(key, _)| key).chain(their_news).unique() {
-            if let Some(slot) = view.live_enrollments(key, EnrollmentFilter::ANY, 0)?.first() {
-                marks.push(short(&address::mark_id(&slot.chain, slot.enrollment().role, key)));
-            }
-        }
-        let span = Tier::RevokedMembers.span();
-        let Some(difference) = Difference::from_sketch(view, &span, &self.their_sketch, &marks)? else {
-            return Ok(None);
-        };
-        let has_peer_news = !difference.missing.is_empty();
-        let marks = difference.mine;
-        let is_new = |mark: &&Item| latest.last().is_some_and(|(_, first)| mark.at > *first);
-        let new_keys = marks.iter().filter(is_new).count();
-        Ok(Some(Guessed { marks, new_keys, has_peer_news }))
-    }
-
     /// The keys of the last revocations to come before link-up. Later ones are mostly the peer's own.
-    fn latest(&self, view: &View, most: usize) -> Result<Vec<(Key, Position)>> {
+    fn latest(&self, view: &View, most: usize) -> Result<Vec<Key>> {
         let records = view.member_revocations(self.mine.log_end.saturating_sub(1), Vec::new())?.take(most);
-        Ok(records.filter_map_ok(|record| Some((record.fact.revoked_key()?, record.at))).try_collect()?)
+        Ok(records.filter_map_ok(|record| record.fact.revoked_key()).try_collect()?)
     }
 
     /// Takes out the marks whose revocations have been sent unasked.
@@ -417,11 +373,11 @@ impl Openings {
     /// Those of the list from which a thief cannot push another subtree's. That list also drops some of an honest
     /// burst, so the very latest are added while the counts are close enough for one.
     fn keys_to_name(&self, view: &View, mut keys: Vec<Key>) -> Result<Vec<Key>> {
-        let surplus = i64::from(self.mine.count) - i64::from(self.their_count);
+        let surplus = i64::from(self.mine.count) - i64::from(self.theirs.count);
         if surplus.unsigned_abs() <= MAX_GUESSED_REVOCATIONS {
             // This side's part of the largest difference that is guessed.
             let most = MAX_GUESSED_REVOCATIONS.saturating_add_signed(surplus) as usize / 2;
-            let latest = self.latest(view, most)?.into_iter().map(|(key, _)| key);
+            let latest = self.latest(view, most)?.into_iter();
             keys.extend(enrolled(view, latest.filter(|key| !keys.contains(key)).collect())?);
         }
         Ok(keys)
@@ -442,10 +398,6 @@ impl Guessed {
 /// Only the revocation of a key with a live enrollment may be offered.
 fn enrolled(view: &View, keys: Vec<Key>) -> Result<Vec<Key>> {
     keys.into_iter().map(|key| Ok(view.is_enrolled(&key)?.then_some(key))).flatten_ok().collect()
-}
-
-fn count(view: &View) -> Result<u64> {
-    Ok(view.sum(&Tier::RevokedMembers.span(), &Counts::default())?.count)
 }
 
 fn describe(view: &View, difference: &Difference) -> Result<EagerPush> {

@@ -47,6 +47,34 @@ fn a_burst_on_either_side_or_both_takes_little_more_than_its_airtime() {
 }
 
 #[test]
+fn a_burst_takes_no_longer_if_its_admins_cut_off_earlier_revocations() {
+    let net = Network::new();
+    let (enrollments, revocations) = lost_devices(&net, 300);
+    // Of teams 0 to 9 only the admins are revoked in the burst.
+    let others = (0..200).map(|number| lose(&net, &net.teams[10 + number % 10][0]));
+    let (others_enrollments, others): (Vec<_>, Vec<_>) = others.unzip();
+    let history = [enrollments, others_enrollments, revocations].concat();
+    for (devices, admins, place, round_trips) in [
+        (200, 3, 0, 4.2),
+        (200, 3, 100, 4.2),
+        (200, 8, 150, 4.3),
+        (40, 2, 20, 2.3),
+        (20, 3, 0, 2.2),
+        (20, 7, 10, 2.3),
+    ] {
+        let admins = (0..admins).map(|team| net.depose(team)).collect_vec();
+        let news = [&others[..place], &admins, &others[place..devices]].concat();
+        both_ways(|order| {
+            let carrier = net.device(&net.teams[21][3], &[&history[..], &news].concat());
+            let taker = net.device(&net.teams[20][4], &history);
+            let [dialer, listener] = order([&carrier, &taker]);
+            let meeting = net.meet_until(dialer, listener, 5.0, || count_held(&taker, &news) == news.len());
+            meeting.assert_both(Outcome::Complete).assert_reached_within(round_trips);
+        });
+    }
+}
+
+#[test]
 fn an_old_members_revocation_is_not_hidden_by_its_own_admins_flood() {
     let net = Network::new();
     let (thief, member) = (&net.teams[5][0], &net.teams[5][3]);

@@ -1,0 +1,165 @@
+//! Works out from the peer's announcement which marks it lacks. `journal/decisions/bursts.md` has the reasons.
+//!
+//! Its sketch shows some two dozen unaided. It also confirms or corrects a guess: that the peer lacks this side's latest
+//! revocations, and as many as make the two counts add up.
+
+use itertools::Itertools;
+
+use super::eager::Announced;
+use super::rewind::{Rewind, Step};
+use crate::fact::Key;
+use crate::meeting::codec::ShortId;
+use crate::meeting::limits::{ANNOUNCED_CELLS, MAX_GUESSED_REVOCATIONS};
+use crate::meeting::message::Announcement;
+use crate::meeting::reconcile::Difference;
+use crate::meeting::stages::Stage;
+use crate::meeting::{Host, Meeting, Result};
+use crate::store::address::Tier;
+use crate::store::sums::{Counts, Sketch, Sum};
+use crate::store::{Item, Position, Tally, View};
+
+/// The most guesses that are put to the sketch while going further back.
+const MOST_GUESSES: usize = 16;
+
+/// What an announcement says of its sender's marks.
+pub(super) struct Summary {
+    pub count: u32,
+    pub sketch: Sketch,
+    pub tally: Option<Tally>,
+}
+
+pub(super) enum Comparison {
+    Decoded(Difference),
+    Guessed(Option<Guessed>),
+}
+
+/// What the peer lacks, by a guess that its sketch has confirmed.
+pub(super) struct Guessed {
+    pub marks: Vec<Item>,
+    /// How many were enrolled after the first of those revocations.
+    pub new_keys: usize,
+    pub has_peer_news: bool,
+}
+
+/// A comparison that was made before it was needed. It holds while the log ends at the same place.
+pub(super) struct Prepared {
+    log_end: Position,
+    /// `None` if a read has failed, which is left for the reply to report.
+    comparison: Option<Comparison>,
+}
+
+impl Meeting {
+    /// The peer's announcement is whole a quarter of a round trip before the reply may leave, which is time enough to
+    /// work out that reply. The caller may be a replay, so this is done once, and only if no other meeting must wait.
+    pub(in crate::meeting) fn compare_ahead(&mut self, host: &Host) {
+        if !self.channel.is_live()
+            && matches!(self.stage, Stage::Handshake | Stage::AwaitingChain(_) | Stage::Exchanging(_))
+            && self.pipeline.pushed_bytes() == 0
+            && let Some(mine) = self.announced.as_mut().filter(|mine| mine.prepared.is_none())
+            && let Some(theirs) = self.unanswered.as_ref().and_then(Summary::of)
+            && !host.share.is_contended()
+            && let Some(view) = host.view().ok().filter(View::has_exact_sums)
+        {
+            mine.prepared =
+                Some(Prepared { log_end: view.end(), comparison: theirs.compare(&view, mine).ok() });
+        }
+    }
+}
+
+impl Announced {
+    pub fn memory_bytes(&self) -> usize {
+        match self.prepared.as_ref().and_then(|prepared| prepared.comparison.as_ref()) {
+            Some(Comparison::Decoded(difference)) => difference.memory_bytes(),
+            Some(Comparison::Guessed(Some(Guessed { marks, .. }))) => {
+                marks.iter().map(|mark| size_of::<Item>() + mark.address.len()).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl Summary {
+    pub fn of(announcement: &Announcement) -> Option<Self> {
+        let sketch = Sketch::from_bytes(&announcement.cells).filter(|it| it.cells() == ANNOUNCED_CELLS)?;
+        Some(Self { count: announcement.count, sketch, tally: announcement.tally })
+    }
+
+    pub fn compare(&self, view: &View, mine: &mut Announced) -> Result<Comparison> {
+        if let Some(Prepared { log_end, comparison: Some(comparison) }) = mine.prepared.take()
+            && log_end == view.end()
+        {
+            return Ok(comparison);
+        }
+        // Failing takes far longer than decoding.
+        if self.surplus(view)?.unsigned_abs() <= ANNOUNCED_CELLS as u64
+            && let Some(difference) =
+                Difference::from_sketch(view, &Tier::RevokedMembers.span(), &self.sketch, &[])?
+        {
+            return Ok(Comparison::Decoded(difference));
+        }
+        self.guess(view, mine, &[]).map(Comparison::Guessed)
+    }
+
+    /// Guesses that the peer has revoked `their_news`, and lacks some of the last revocations to come before link-up.
+    /// Later ones are mostly the peer's own.
+    pub fn guess(&self, view: &View, mine: &Announced, their_news: &[Key]) -> Result<Option<Guessed>> {
+        let (surplus, most) =
+            (self.surplus(view)? + their_news.len() as i64, MAX_GUESSED_REVOCATIONS as usize);
+        // Going back further than the counts suggest takes time, which a flood alone must not cost.
+        let furthest = match (mine.tally, self.tally) {
+            (Some(own), Some(their)) if (own.since, own.count) > (their.since, their.count) => {
+                2 * view.revoked_beyond(their, mine.log_end).len() + 16
+            }
+            (Some(_), Some(_)) | (Some(Tally { is_flooded: true, .. }), None) => 0,
+            _ if surplus > ANNOUNCED_CELLS as i64 => 2 * surplus as usize,
+            _ => 0,
+        };
+        if surplus > most as i64 || (-surplus > ANNOUNCED_CELLS as i64 && furthest == 0) {
+            return Ok(None);
+        }
+        let theirs = their_news.iter().unique().map(|key| Ok(Step::of(view, *key, 0)?.mark));
+        let (theirs, mut rewind) =
+            (theirs.flatten_ok().collect::<Result<Vec<_>>>()?, Rewind::new(view, mine.log_end)?);
+        if surplus > 0 {
+            rewind.go_back_to(surplus, most)?;
+        }
+        let mut guessed = self.confirm(view, &theirs, rewind.undone(), rewind.restored.iter())?;
+        if guessed.is_none() && !rewind.restored.is_empty() {
+            // The peer may never have had the marks that were cut off, such as those of a thief's flood.
+            guessed = self.confirm(view, &theirs, rewind.latest(surplus as usize)?, [].iter())?;
+        }
+        for _ in 0..MOST_GUESSES {
+            if guessed.is_some() || !rewind.go_back_to(surplus, furthest.min(most))? {
+                break;
+            }
+            guessed = self.confirm(view, &theirs, rewind.undone(), rewind.restored.iter())?;
+        }
+        Ok(guessed)
+    }
+
+    /// Tries the guess that the peer lacks the `latest`, and has the marks `theirs` and those that are `cut_off` here.
+    fn confirm<'a>(
+        &self,
+        view: &View,
+        theirs: &[ShortId],
+        latest: &[Step],
+        cut_off: impl Iterator<Item = &'a ShortId> + Clone,
+    ) -> Result<Option<Guessed>> {
+        let mut sketch = self.sketch.clone();
+        sketch.toggle_all(cut_off.clone().copied().map(u64::from_be_bytes));
+        let marks = latest.iter().filter_map(|step| step.mark).chain(theirs.iter().copied()).collect_vec();
+        let Some(Difference { mine: marks, missing, .. }) =
+            Difference::from_sketch(view, &Tier::RevokedMembers.span(), &sketch, &marks)?
+        else {
+            return Ok(None);
+        };
+        let has_peer_news = missing.iter().any(|mark| !cut_off.clone().contains(mark));
+        let is_new = |mark: &&Item| latest.last().is_some_and(|first| mark.at > first.at);
+        Ok(Some(Guessed { new_keys: marks.iter().filter(is_new).count(), marks, has_peer_news }))
+    }
+
+    /// How many more marks this side has.
+    fn surplus(&self, view: &View) -> Result<i64> {
+        Ok(view.sum(&Tier::RevokedMembers.span(), &Counts::default())?.count as i64 - i64::from(self.count))
+    }
+}
