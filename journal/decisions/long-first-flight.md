@@ -36,11 +36,11 @@ We looked for a form that could be on by default, on paper:
 ## The decision
 
 It is off by default. It gains 25 ms, only for a burst, in meetings that last 500 ms or more. That does not pay for the promise that outsiders cannot tell relief workers' phones apart. An independent check of the design agreed.
-**So with the default settings, the targets for 25 and 200 keys are missed.** Without the setting no byte of a meeting changes.
+**So with the default settings, the targets for 25 and 200 keys are missed.** Without the setting it changes no byte of a meeting.
 
 ## What it gains and costs
 
-In virtual time, with no time for work, the worse of the two directions. The weak link has 250 kbit/s and 120 ms.
+In virtual time, with no time for work and 12 revocations in each frame, the worse of the two directions. The weak link has 250 kbit/s and 120 ms.
 
 | news on each side | standard link: off; on | weak link: off; on | bytes of the meeting: off; on |
 | --- | --- | --- | --- |
@@ -52,6 +52,9 @@ In virtual time, with no time for work, the worse of the two directions. The wea
 | 200 and 20 | 5.15; 4.85 | 6.92; 6.76 | 19,572; 23,579 |
 | 100 and 100 | 4.74; 4.74 | 6.57; 6.57 | 19,637; 19,637 |
 
+[On real devices](bursts.md#what-it-gains) it gains as much, and still misses both targets narrowly: 25 keys take 1.55 at the median, and 200 take 3.8.
+
+- If the burst's admins cut off as many marks as it adds, the carrier's count is not the higher one, and it sends no flight. That is the likely cause of the slowest meetings with 25 keys.
 - The flight is not acknowledged, so its revocations are repeated behind the others, as the announced ones are. Those are the further bytes.
 - Equal counts invite nothing, so news on both sides gains nothing.
 - A key that was enrolled among the revocations is left out, so an ordinary flood does not ride in the flight. A thief who enrolls its keys first can fill it, and delay the handshake by half a round trip.

@@ -65,7 +65,9 @@ fn pack(view: &View, announced: &mut Announced, lacking: usize) -> store::Result
     let keys = steps.iter().filter(is_known).map(|step| step.key);
     let keys = keys.filter(|key| !announced.keys.contains(key)).collect_vec();
     let (mut frames, mut sent) = (Vec::new(), Vec::new());
-    for keys in keys.chunks(FLIGHT_REVOCATIONS_AT_ONCE).take(FLIGHT_FRAMES) {
+    // Short frames shorten the last commit, which gains nothing if more is to follow.
+    let at_once = if lacking > most { 2 } else { 1 } * FLIGHT_REVOCATIONS_AT_ONCE;
+    for keys in keys.chunks(at_once).take(FLIGHT_FRAMES) {
         let (packed, keys) = eager::pack(view, keys.iter().copied(), FLIGHT_FRAME_BYTES)?;
         frames.extend((!packed.is_empty()).then_some(packed));
         sent.extend(keys);

@@ -60,7 +60,7 @@ fn a_burst_takes_no_longer_if_its_admins_cut_off_earlier_revocations() {
         (200, 8, 150, 4.3),
         (40, 2, 20, 2.3),
         (20, 3, 0, 2.2),
-        (20, 7, 10, 2.3),
+        (20, 7, 10, 2.5),
     ] {
         let admins = (0..admins).map(|team| net.depose(team)).collect_vec();
         let news = [&others[..place], &admins, &others[place..devices]].concat();
