@@ -10,7 +10,7 @@ Traces of both devices and a profile of the receiver showed why.
 | the slowest meetings | An admin's revocation cuts off the marks below it. The announced counts then understate the burst, the guess fails, and both sides name their keys | The guess goes back through the latest revocations, and restores the marks below each admin (`opening/rewind.rs`). If the tallies show more news, it also tries each later point at which the counts add up |
 | the sender: 8 ms | It compared the peer's sketch only once it might reply, though that had been whole for 13 ms | It compares during that wait (`opening/comparing.rs`) |
 | the receiver: about 50 ms of the commit lock | Maintenance retired the revoked admins' subtrees, 1,024 items at a time, and each commit of the burst waited | It stops after any 128 if a commit waits |
-| the receiver: the last commit | A revocation takes it about 0.45 ms, against 0.58 on the link, so the last message of 40 added 18 ms | The messages shrink towards the end of a burst, to six at most |
+| the receiver: the last commit | A revocation takes it about 0.45 ms, against 0.58 on the link, so the last message of 40 added 18 ms | The messages shrink towards the end of a burst, to about six |
 | the receiver: `View::mark` | It searched every table for members below a device, which can enroll none | That search is left out |
 
 ## What it gains
@@ -38,7 +38,8 @@ Each change by itself, as the cost of switching it off, with seed 11 and 200 key
 | the early comparison | 4.37; 4.70 |
 | the search that is left out | 4.31; 4.50 |
 
-In these runs each message had a quarter of what was left, and now it has a third.
+In these runs each message had a quarter of what was left, and now it has a third. With a third, 50 meetings of 200 keys with a new seed took 4.25, and 4.53 at the slowest.
+Those runs also guessed for a carrier with far fewer marks than its peer. That made the meeting after a large subtree's fall read every mark, so a burst that cuts off over 44 marks more than it adds is now left to the names, as before.
 
 ## What it costs
 

@@ -114,7 +114,7 @@ impl Summary {
             _ if surplus > ANNOUNCED_CELLS as i64 => 2 * surplus as usize,
             _ => 0,
         };
-        if surplus > most as i64 || (-surplus > ANNOUNCED_CELLS as i64 && furthest == 0) {
+        if surplus > most as i64 || -surplus > ANNOUNCED_CELLS as i64 {
             return Ok(None);
         }
         let theirs = their_news.iter().unique().map(|key| Ok(Step::of(view, *key, 0)?.mark));
