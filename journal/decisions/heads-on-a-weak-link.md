@@ -29,7 +29,7 @@ Release builds without link-time optimisation, real processes, 3 million facts, 
 | standard, the device listens | after | 2,500 after 5; 2,500 after 4; 2,500 after 3 |
 | weak | before | 496 after 12; 193 after 12; 480 after 12 |
 | weak | after | 1,880 after 12; 1,559 after 12; 1,840 after 12 |
-| weak, the device listens | after | 2,500 after 12 |
+| weak, the device listens | after | 2,500 after 12; 2,500 after 12; 2,418 after 12 |
 
 ## What is left
 
