@@ -313,8 +313,8 @@ mod tests {
     fn a_revocation_keeps_a_place_behind_floods_at_any_level_that_outlast_many_evictions() {
         let floods: [(u32, Sponsors); 6] = [
             (1, |thief, _| vec![0, 100 + thief]),
-            (30, |thief, _| vec![thief % 3, 100 + thief]),
-            (100, |thief, _| vec![thief % 25, 100 + thief]),
+            (30, |thief, _| vec![1 + thief % 25, 100 + thief]),
+            (100, |thief, _| vec![1 + thief % 25, 100 + thief]),
             (1, |thief, number| vec![100 + thief, number]),
             (6, |thief, number| vec![100 + thief, number]),
             (30, |thief, number| vec![0, 0, 100 + thief, number]),
