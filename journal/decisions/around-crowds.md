@@ -60,10 +60,15 @@ On real processes with 3 million facts, from `scripts/speed meetings --quick --s
 | --- | --- | --- | --- | --- |
 | 1 key beside 1 to 30 thieves | 1.34; 9.35, in the benchmark's own first run | 0.92; 1.26. At a load of 160: 1.07; 1.82 | 0.96; 1.43 | 1.2 |
 | 25 keys beside them | 6.43; 9.19 | 3.3; 4.56 | 3.11; 3.95 | 2.5 |
+| 25 keys beside them, with a listener of 0.2.0 (24 meetings, at a load of 50) | 5.76; 7.77 | | 5.36; 7.50 | no slower |
+| 200 keys beside them (15 meetings, at a load of 56) | a median of 13.7, in the benchmark's own first run | | 8.08; 28.8 | 5 |
 | 25 keys with no flood | | 2.6; 3.42 | | |
 | 1 to 4 keys with no flood | 0.88; 1.11 | | | 0.9 |
 
-Not measured: 200 keys on real processes, meetings with a peer of 0.2.0, and the processor time that the ranks add to a meeting or to a flood's commits.
+The slowest meeting of 200 keys was not traced. The stores of that run had no list at first, so the tally could call for only 32 in each pair's first meeting.
+The saved floods keep their limits. A short search of the two objectives for others' revocations, with a budget of 30 and up to 3,000 facts, found at worst 1.7 and 3.9 round trips, which is weak evidence.
+
+Not measured: 200 keys with a peer of 0.2.0, and the processor time that the ranks add to a meeting or to a flood's commits.
 
 ## What failed, and wrong guesses
 
