@@ -531,7 +531,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1722](bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1740](bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open (stall) |
 | [1750](bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | fixed |
-| [1751](bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open (stall) |
+| [1751](bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | fixed |
 | [1760](bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
 | [1761](bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | fixed |
 | [1770](bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | open (stall) |
@@ -894,7 +894,15 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
 | [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | open (stall) |
+| [7300](bug-7300-a-full-disk-makes-a-false-hole.md) | A full disk after a repair or a provisioning opened the gap | fixed |
+| [7301](bug-7301-the-status-misses-a-witnesss-gap.md) | The status misses a refusal that a witness's gap causes | fixed |
 | [7900](bug-7900-twenty-bridges-hide-the-wifi.md) | A laptop with 20 container bridges found no peers, and said that it was finding | fixed |
 | [7901](bug-7901-a-path-drops-large-packets.md) | Where large packets vanished, a device stayed stale and blamed a busy peer | fixed |
+| [8100](bug-8100-thieves-who-enroll-in-advance-slow-revocations.md) | Many thieves who enroll their keys in advance still slow revocations | open (stall) |
+| [8101](bug-8101-a-tally-calls-for-revocations-that-are-cut-off.md) | A tally called for revocations that are cut off | fixed |
+| [8102](bug-8102-filling-the-crowds-broke-old-stores.md) | Filling the list of crowds made old stores look damaged | fixed |
+| [8300](bug-8300-the-status-misses-a-refusal-in-mid-meeting.md) | In mid-meeting a team was refused while the status said that all is answered | open (stall) |
+| [8700](bug-8700-a-wipe-and-a-move-forget-removals.md) | A wipe and a move of the second folder forget removals | fixed |
+| [8701](bug-8701-a-lost-file-of-names-and-a-wipe.md) | A wipe forgets removals if the file with the rosters' names is lost too | open (wrong yes) |
 
 <!-- to here -->
