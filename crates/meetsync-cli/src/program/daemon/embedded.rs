@@ -24,7 +24,8 @@ impl Embedded {
         let (connections, waiting) = mpsc::unbounded_channel();
         let (runtime, served) = (super::runtime()?, node.clone());
         let serve = move || {
-            runtime.spawn(maintenance::run(served.clone()));
+            // A command ends only after the check of the second copy, so putting that off would only make it wait.
+            runtime.spawn(maintenance::run(served.clone(), None));
             runtime.block_on(async { axum::serve(Pairs(waiting), routes::router(served)).await })
         };
         std::thread::Builder::new().name("api".into()).spawn(serve).map_err(Failure::System)?;

@@ -20,12 +20,13 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 const CURE: &str =
     "Free some space, or repair the disk or mount it again. The daemon tries again every 10 s.";
 
-pub async fn run(node: Arc<Node>) {
+/// `copy_check_in` is the time by which the caller has put off the check of the second copy, if it has.
+pub async fn run(node: Arc<Node>, copy_check_in: Option<Duration>) {
     let mut changes = node.changes();
     let mut workers = JoinSet::new();
     let mut retry_at = None;
     // The wait counts as a worker, so that the daemon is not taken for idle until the check has ended.
-    if let Some(wait) = node.device.put_off_copy_check() {
+    if let Some(wait) = copy_check_in {
         node.maintainers.fetch_add(1, SeqCst);
         workers.spawn(async move {
             sleep(wait).await;

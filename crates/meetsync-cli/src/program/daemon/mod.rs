@@ -149,7 +149,7 @@ async fn run(
 ) -> Result<(), JoinError> {
     let (mut tasks, mut last_to_end) = (JoinSet::new(), JoinSet::new());
     tasks.spawn(kiss::run(node.clone()));
-    tasks.spawn(maintenance::run(node.clone()));
+    tasks.spawn(maintenance::run(node.clone(), node.device.put_off_copy_check()));
     tasks.spawn(following::run(node.clone()));
     tasks.spawn(following::pass_on_earlier_keys(node.clone()));
     tasks.spawn(memory::release_when_idle(node.clone()));
