@@ -95,3 +95,44 @@ fn enrolling_an_admin_says_what_its_allowance_lasts_for() {
     assert!(said("admin", "north/team-17").contains("64 MB. In usual use that lasts 720 devices"));
     assert!(!said("device", "north").contains("allowance"));
 }
+
+#[test]
+fn taking_a_member_off_names_it_and_says_if_its_key_is_still_trusted() {
+    let root = Device::founder();
+    let [phone, tablet] = [(); 2].map(|()| root.member().key());
+    root.ok(&["roster", "add", "north", &phone, &tablet, &root.key(), "--new-team", "--even-if-stale"]);
+    root.ok(&["revoke", &tablet, "--yes"]);
+    let [left, stolen] = [&phone, &tablet]
+        .map(|key| root.plain(&["roster", "remove", "north", key, "--even-if-stale"]).stderr);
+    assert!(
+        left.starts_with(&format!("Taken off: {phone:.8}.")) && left.contains("meetsync revoke"),
+        "{left}"
+    );
+    assert_eq!(stolen, format!("Taken off: {tablet:.8}.\n"));
+}
+
+#[test]
+fn whoever_may_not_revoke_a_stolen_key_is_not_sent_to_the_stolen_device() {
+    let root = Device::founder();
+    let [phone, stolen] = [(); 2].map(|()| root.member());
+    let hub = root.serve();
+    phone.meet(&hub);
+    let said = phone.plain(&["revoke", &stolen.key(), "--yes"]).stderr;
+    assert!(said.ends_with(&format!("do it on {:.8}\n", root.key())), "{said}");
+}
+
+#[test]
+fn a_subkey_that_takes_its_welcome_is_not_sent_to_a_meeting() {
+    let root = Device::founder();
+    for (role, meets) in [("subkey", false), ("device", true)] {
+        let guest = Device::new();
+        let request = text(&guest.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
+        let enrolled = root.ok(&["enroll", &request, "--role", role, "--even-if-stale", "--yes"]);
+        let said = guest.plain(&["accept", &text(&enrolled["welcome"])]).stderr;
+        assert_eq!(
+            (said.contains("meetsync meet"), said.contains("meetsync sign")),
+            (meets, !meets),
+            "{said}"
+        );
+    }
+}

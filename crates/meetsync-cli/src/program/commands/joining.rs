@@ -118,14 +118,19 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     {
         context.output.advise(&format!("TAKE CARE: {}.", CallerError::OwnScopeNotKept(own.scope.clone())));
     }
+    let is_subkey = own.is_some_and(|own| own.role == Role::Subkey);
     // With `--json` no advice is printed, and this must not be missed.
-    if !status.has_members_secret && own.is_none_or(|own| own.role != Role::Subkey) {
+    if !status.has_members_secret && !is_subkey {
         tracing::warn!(
             "this device could not get the members' secret from that welcome, and answers nothing without it: meet a \
              device that has it. ssh-agent cannot open a welcome, but the passphrase in MEETSYNC_PASSPHRASE_FILE can"
         );
     }
-    if !status.caught_up {
+    if is_subkey {
+        context.output.advise(
+            "It is a subkey, so it needs no daemon and gets no meeting. `meetsync sign` signs its requests.",
+        );
+    } else if !status.caught_up {
         context.output.advise("Next: run `meetsync serve`, and catch up with `meetsync meet HOST:PORT`.");
     }
     Ok(Exit::of(standing == Standing::Trusted))

@@ -282,11 +282,16 @@ fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
         && let Ok(Ok(explanation)) = context.client().map(|mut client| client.explain(key, None))
     {
         let names = context.names();
-        let above = explanation.chains.iter().flat_map(|chain| chain.links.iter().rev());
+        let chains = explanation.chains.iter().flat_map(|chain| chain.links.iter().rev());
+        let mut above = chains.map(|link| link.key).unique().collect_vec();
+        // A key can revoke itself, but its device is usually the one that is gone.
+        if above.len() > 1 {
+            above.retain(|other| *other != key);
+        }
         error.message = format!(
             "this device is not above {}, and no guardians can revoke that key; do it on {}",
             names.label(&key),
-            above.map(|link| link.key).unique().map(|key| names.label(&key)).join(" or ")
+            above.iter().map(|key| names.label(key)).join(" or ")
         );
     }
     error.into()

@@ -184,6 +184,7 @@ pub fn remove(
     {
         later_keys.extend(context.client()?.later_keys(*key)?.keys.into_iter().map(|new| (name, new)));
     }
+    let known = context.client()?.summaries(&keys)?;
     let listed = change(context, team, None, *signing, &keys, |view| {
         let mut members = members(view.roster.clone());
         let left_out = first_unsettled(context, team)?.map(|flag| flag.left_out).unwrap_or_default();
@@ -196,6 +197,14 @@ pub fn remove(
         members.retain(|key| !keys.contains(key));
         Ok(members)
     })?;
+    let names = context.names();
+    context.output.advise(&format!("Taken off: {}.", describe::some(&names, &keys, describe::MAX_SHOWN)));
+    if known.iter().any(|member| member.standing == Standing::Trusted) {
+        context.output.advise(
+            "That revokes no key, and another roster can list it again. If a device is lost, or its owner has left for \
+             good, also run `meetsync revoke`.",
+        );
+    }
     // A nickname stands for a device, but follows a new key only where that was enrolled. A thief can name anyone's key as
     // its next, so a person decides about that one.
     later_keys.retain(|(_, new)| listed.contains(new));
@@ -203,7 +212,7 @@ pub fn remove(
         tracing::warn!(
             "`{nickname}` is an old key, which is now off the roster. Its device has asked for a NEW KEY, which is STILL \
              LISTED: {}\nIf that is the same device, run `meetsync roster remove {team} {new:.16}`.",
-            context.names().full_label(new)
+            names.full_label(new)
         );
     }
     Ok(Exit::of(later_keys.is_empty()))
