@@ -46,6 +46,7 @@ Those runs also guessed for a carrier with far fewer marks than its peer. That m
 - A burst of 200 takes about 11 messages in place of 7. That is 0.03 round trips of airtime, and more commits on a fast disk.
 - A replayed call can have a listener compare up to 512 revocations: about 20 ms and 100 KB, which count as a stranger's. That is skipped whenever another meeting waits for the processor.
   What the listener sends does not change, but how long it is busy depends on how far it is ahead. Timing is [not hidden](../../docs/behaviour.md).
+  A second opinion took that for the leak that keeps [the long first flight](long-first-flight.md) off, so the early comparison now needs that setting too. The figures here were taken with it, and the default loses about 0.1 round trips for 200 keys.
 
 ## Why the targets are still missed
 

@@ -51,8 +51,11 @@ pub(super) struct Prepared {
 impl Meeting {
     /// The peer's announcement is whole a quarter of a round trip before the reply may leave, which is time enough to
     /// work out that reply. The caller may be a replay, so this is done once, and only if no other meeting must wait.
+    ///
+    /// The time that it takes shows how far this device is ahead. So it needs the setting that shows this anyway.
     pub(in crate::meeting) fn compare_ahead(&mut self, host: &Host) {
-        if !self.channel.is_live()
+        if host.long_first_flight
+            && !self.channel.is_live()
             && matches!(self.stage, Stage::Handshake | Stage::AwaitingChain(_) | Stage::Exchanging(_))
             && self.pipeline.pushed_bytes() == 0
             && let Some(mine) = self.announced.as_mut().filter(|mine| mine.prepared.is_none())
