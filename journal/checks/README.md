@@ -100,3 +100,7 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-the-heads](check-of-the-heads.md) | The rule for heads, its proof and its message |
 | [the-wrong-answers-counted](the-wrong-answers-counted.md) | How many were fixed, moved to the limits, left open and bred |
 | [second-reading-of-judges](second-reading-of-judges.md) | Changed tests and judges that had no reader but their authors |
+| [third-reading-of-changed-tests](third-reading-of-changed-tests.md) | A further reading of changed tests and judges |
+| [five-failing-seeds](five-failing-seeds.md) | Five failing seeds, traced |
+| [check-of-the-roster-names-and-accounts](check-of-the-roster-names-and-accounts.md) | The roster names, the gap's marker and the carrier's account |
+| [a-months-jobs](a-months-jobs.md) | A month's jobs by the manual alone, and the times of the main calls |

@@ -140,5 +140,31 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [news-overtakes](news-overtakes.md) | News overtakes a backlog in one queue, shared down the tree |
 | [vouchers](vouchers.md) | A bulletin vouches for a crowded team's members |
 | [format-16](format-16.md) | Two bits that let a revocation travel after a wipe |
+| [roster-names](roster-names.md) | The second folder names the rosters that the device has held |
+| [heads-on-a-weak-link](heads-on-a-weak-link.md) | Why the heads starved on a weak link |
 | [console-pairing](console-pairing.md) | A phone is paired with the console by six digits |
 | [one-queue-for-the-tests](one-queue-for-the-tests.md) | All builds, checks and tests run from one queue |
+
+## A faster meeting than 0.2.0's
+
+| entry | its subject |
+| --- | --- |
+| [measuring-on-the-link](measuring-on-the-link.md) | Measuring meetings on the standard link, between any two builds |
+| [around-crowds](around-crowds.md) | Revocations are ranked by how crowded their subtrees are, so a flood hides none |
+| [bursts](bursts.md) | Where a burst of revocations spends its time |
+| [long-first-flight](long-first-flight.md) | A longer first flight is faster, and is off because of what it tells an outsider |
+| [commit-by-runs](commit-by-runs.md) | A peer's facts are committed by runs |
+| [cost-of-a-commit](cost-of-a-commit.md) | No flush for a roster, and the syncs that are left |
+| [right-of-way](right-of-way.md) | Bulk work pauses for revocations, and why that is not enough |
+| [bad-day](bad-day.md) | A depot serves a crowd of callers in waves |
+| [ration](ration.md) | A ration for a signer's new facts lost, and is kept as a patch |
+| [notices-on-the-link](notices-on-the-link.md) | A notice that overtakes its key's enrollment |
+| [preparing-a-fleet](preparing-a-fleet.md) | Preparing a fleet once, and its sixth check |
+
+## The operators' jobs
+
+| entry | its subject |
+| --- | --- |
+| [bad-day-jobs](bad-day-jobs.md) | A lost crate, an auditor and a file for the team |
+| [problems-in-the-status](problems-in-the-status.md) | One list of what stops news |
+| [iroh-and-radio-adapters](iroh-and-radio-adapters.md) | An app's records by iroh, and adapters for LoRa radios |
