@@ -1,11 +1,15 @@
 # Bug 8701: a wipe forgets removals if the file with the rosters' names is lost too
 
-Status: open (wrong yes). It takes two faults with no start in between: the file `acknowledged` in the second folder is deleted or emptied, and the store is wiped. The device then allows a member whom it had seen removed, until it meets a holder of that roster. Leave the second folder alone, and revoke a member who must stay out.
+Status: fixed
 
 **Found by** [an independent check](../checks/check-of-the-roster-names-and-accounts.md), on real daemons. It is a rest of [bug 6903](bug-6903-a-restored-store-forgets-removals.md).
 
-A file that is cut short or spoilt is a hole, and the gap opens. A missing or empty one passes for that of a new device. That is not limit C, since the seal and the home beside it show that the device has a past.
+The file `acknowledged` in the second folder was deleted or emptied, and the store was wiped before the next start. The device then allowed a member whom it had seen removed. A file that is cut short or spoilt is a hole, and the gap opens. A missing or empty one passed for that of a new device.
 
-**Not built.** A blank file beside a seal could count as a hole, and as that of another store if the store is new. That must not open the gap on a new device whose first start was killed or had no room, nor on the lab's devices, which share a second copy that has no such file.
+**Fix.** The gap opens at a start that finds that file blank, if the second folder's seal shows a past and the store may have lost its own (`notice_lost_names`). So two such faults cost a period without answers about teams.
 
-**Test.** `test_the_file_with_the_names_is_lost` is marked.
+**Option.** Any blank file beside a seal could count as a hole. That needs a test for a new store too, and would open the gap on a new device whose first start was killed. It was not built.
+
+**Left.** If the seal is lost as well, the second folder passes for a new one, although its revocations may show a past. That was read, not run.
+
+**Test.** `test_the_file_with_the_names_is_lost` has lost its mark. Its last assertion now wants the refusal to outlast the removal's return, since nothing names what else is missing.

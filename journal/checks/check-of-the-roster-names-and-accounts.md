@@ -5,7 +5,7 @@ It covers the fixes of bugs 771, 4000, 6311, 6903, 6904, 6907, 7105 and 7201, an
 | bug | what | state |
 | --- | --- | --- |
 | [8700](../bugs/bug-8700-a-wipe-and-a-move-forget-removals.md) | a wrong yes after a wipe and a move of the second folder | fixed by this check, so with no second reader |
-| [8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md) | a wrong yes after a wipe and the loss of one more file | open |
+| [8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md) | a wrong yes after a wipe and the loss of one more file | fixed by this check, so with no second reader |
 | [7301](../bugs/bug-7301-the-status-misses-a-witnesss-gap.md) | a clear status beside refusals | fixed by this check, so with no second reader |
 
 ## Losses, on real daemons
@@ -56,6 +56,7 @@ No key of another admin was refused, and a full meeting ended every refusal in e
 | change | verdict |
 | --- | --- |
 | The simulator's excuse for a digest | **Narrowed.** It went by the sponsor's key alone, so it would have excused a liar who appends another admin to its chain. It now needs the very chain, and ends once that meeting is whole. |
+| No seed sent a digest | The account's names now go by the cap `named_keys`, which has the same usual value and which the simulator shrinks. 3 of the first 60 seeds send one. The 8 digests and 512 sponsors are still not shrunk. |
 | The checker's `may_be_called_revoked` | **Narrowed.** Any revocation anywhere, even a later one, and any visit from above would do. The visitor must now be able to hold it, and a complete meeting is no excuse. `test_called_revoked.py` runs it for the first time. It still has no excuse for digests, so a run with over 256 revoked keys below a carrier may raise a false alarm. |
 | The checker's `Run.follows_loss` | Right for `fact_awaited`, and now tested. **Narrowed** for carriers: one that was wiped only after its meeting must still have closed the gap. |
 | `has_caught_up`, for seed 7201008 | Accepted. The judge measures the subtree itself, excuses no revocation, and still holds every answer against its witnesses. Without it, promise 11 and this check cannot both hold. |
@@ -69,3 +70,19 @@ No key of another admin was refused, and a full meeting ended every refusal in e
 - The test of finishing from another thread reads the announcement first, and asserts the same.
 - `test_every_reading.py` only gains operations. The lab's fifth check is stricter. The field guide's changes follow its new story.
 - The fleet's test now wants under 3 MB on a device of the earlier release, as was ordered. It thereby loses its only proof that the measure can exceed 3 MB.
+- Two tests of a lost log now also remove the names before they expect a gap, and each has a new twin that demands none without that. Together they are stricter.
+
+## The simulator
+
+630 fresh seeds ran, 90 in each of the seven modes, from 8701000, 8702000 and so on. Three failed, with and without this check's changes. A fourth was handed over. Each is a refusal, and none a wrong answer. **No judge was changed for them, so all four still fail.**
+
+| seed | what happens | at fault |
+| --- | --- | --- |
+| 8701041 | A failed read keeps a device from unpacking facts, so it ends its agreements, as it should. A debugger showed that call. | The design's judge, which has that excuse and misses it here. Probably the meeting's report already blamed the disk. |
+| 8702054 `--wide-damage` | A device's only witness has got a gap, and its new complete agreement replaces its earlier one. | The judges disagree. The design's expects that, and the contract's wants the earlier word to stand. |
+| 8707027 `--partial` | A depot last met the other while that had a gap. By the trace, later meetings closed it. | The run's ending, which asks about the witness's gap only after it has closed. |
+| 910043 | A cut meeting brings facts of a full subtree, so the device withdraws that from its agreement and denies no unknown key. A debugger showed that call. | The contract's judge, which does not find the subtree full. Probably that is because the sender's disk was put back before the facts were read. |
+
+## Not done
+
+Bugs 771, 4000, 6311 and 7105 were not tried on real daemons, and neither was a cut meeting with a root. The planted bugs were not run.

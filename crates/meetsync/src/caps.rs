@@ -172,6 +172,7 @@ pub struct Caps {
     /// How many marks are read for an account or a sample. A crowd with more is awaited as a whole.
     pub marks_read: usize,
     /// How many revoked keys are named for one subtree, or awaited by name. With more, it is awaited as a whole.
+    /// A carrier names no more in its account of the keys below it either, and sends digests for the rest.
     pub named_keys: usize,
     /// Of how many admins rosters are sampled, and half the number of rosters. Further ones are not sent.
     pub sampled_admins: usize,

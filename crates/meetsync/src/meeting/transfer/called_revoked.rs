@@ -104,7 +104,7 @@ impl Told {
         let tops = trust.live_grants(&own)?.iter().map(|grant| grant.subtree()).collect();
         let (view, mut keys, mut unnamed) = (trust.view(), Vec::new(), Vec::new());
         for (sponsor, count) in sponsors(view, progress, tier, tops)? {
-            if keys.len() + count <= NAMES {
+            if keys.len() + count <= view.caps().named_keys.min(NAMES) {
                 keys.extend(names(view, &view.items(&tier.own(&sponsor), count)?)?);
             } else {
                 unnamed.push((sponsor, count));

@@ -12,6 +12,7 @@ use crate::store::{Record, Result, StoreError, View};
 
 impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
+        self.notice_lost_names();
         let has_home = self.home.was_in_second_folder();
         self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))?;
         self.check_loaded_store(view)

@@ -32,6 +32,8 @@ pub struct SecondHead {
     /// `None` until it has been opened.
     state: Mutex<Option<State>>,
     is_fold_due: AtomicBool,
+    /// The file was missing or empty when it was opened.
+    was_blank: AtomicBool,
 }
 
 struct State {
@@ -56,7 +58,14 @@ pub(super) struct Summary {
 
 impl SecondHead {
     pub fn on(disk: Arc<dyn Disk>, network: NetworkId, may_spawn: bool) -> Self {
-        Self { disk, network, may_spawn, state: None.into(), is_fold_due: false.into() }
+        Self {
+            disk,
+            network,
+            may_spawn,
+            state: None.into(),
+            is_fold_due: false.into(),
+            was_blank: false.into(),
+        }
     }
 
     /// Opens the file, unless it is open and in its place. The store works without it.
@@ -80,7 +89,10 @@ impl SecondHead {
                 Summary { has_hole: summary.has_hole || end < summary.end, end, ..summary }
             }
             Some(_) => blank,
-            None if read.as_ref().is_ok_and(Vec::is_empty) => blank,
+            None if read.as_ref().is_ok_and(Vec::is_empty) => {
+                self.was_blank.store(true, Ordering::Relaxed);
+                blank
+            }
             // It is damaged, or an earlier release has written it.
             None => Summary {
                 checked_store: head.map_or(store, |head| head.store),
@@ -90,6 +102,10 @@ impl SecondHead {
             },
         };
         State { file, head, summary, unnamed_until: 0 }
+    }
+
+    pub(super) fn take_was_blank(&self) -> bool {
+        self.was_blank.swap(false, Ordering::Relaxed)
     }
 
     fn read_file(&self) -> Result<Vec<u8>> {

@@ -46,6 +46,11 @@ impl Store {
         second.fold_if_needed();
     }
 
+    /// Whether the file with the names has been found missing or empty since the last call, as a new device's is.
+    pub(crate) fn take_were_names_blank(&self) -> bool {
+        self.options.second_head.as_ref().is_some_and(|second| second.take_was_blank())
+    }
+
     fn has_replaced_another(&self) -> bool {
         let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
         summary.is_some_and(|(_, summary)| summary.checked_store != self.lineage().store)
