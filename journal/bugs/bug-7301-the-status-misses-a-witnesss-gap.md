@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** If the complete meeting's witness lacks a whole scope, by a gap or a missing admin, the status is clear only once other witnesses have agreed on everything (`any_scope_without_witness`). No answer changes.
 
-**Tests.** That seed, whose trace is the same up to the failure, and `a_neighbours_status_is_not_clear_until_another_witness_has_spoken_for_every_team`.
+**Tests.** That seed, whose trace is the same up to the failure, and `a_neighbours_status_is_not_clear_until_another_witness_has_spoken_for_every_team`. That test's first version passed without the fix too. It now asserts that it reaches a moment at which only the roots' rosters are settled, and it depends on no seed.

@@ -1,10 +1,12 @@
 //! A peer that is told of a full disk holds back facts that the device never sees. Until that peer has brought them, the
 //! device answers nothing about teams.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::fact::{Fact, Role};
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role, Scope};
 use meetsync::{Device, Error, Outcome, Settings, Staleness};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{count_held, give, maintain, settings};
@@ -99,22 +101,36 @@ fn the_carriers_next_meeting_ends_it_for_the_neighbours_too() {
     assert_eq!([&*depot, &phone, &new].map(|it| refusal(&net, it)), [None, None, None]);
 }
 
-/// The second meeting settles the roots' rosters early, and the last team's late.
+/// Each side has a backlog, so the second meeting settles the roots' rosters before those of the last team.
 #[test]
 fn a_neighbours_status_is_not_clear_until_another_witness_has_spoken_for_every_team() {
-    let net = Network::new();
-    let [depot, carrier, phone] = cast(&net);
-    miss(&net, &depot, &carrier, &harmless(&net));
-    phone.meet(&depot);
-    let history =
-        |team: &[Member]| Vec::from_iter((1..30).map(|version| net.roster(&team[0], version, team)));
-    let witness = Node::new(&net, 19, &Vec::from_iter(net.teams.iter().flat_map(|team| history(team))));
-    let is_clear = || phone.status().unwrap().partly_stale.is_none();
-    net.meet_until(&phone, &witness, 60.0, || {
-        assert!(!is_clear() || net.teams.iter().all(|team| phone.version(&team[0].scope).is_some()));
-        false
-    });
-    assert!(is_clear());
+    let has_answered_for_roots_first = Cell::new(false);
+    for (versions, split) in [(20, 12), (60, 2), (60, 12), (60, 22), (150, 12)] {
+        both_ways(|order| {
+            let net = Network::new();
+            let [depot, carrier, phone] = cast(&net);
+            let history = |teams: &[Vec<Member>]| {
+                let all = teams.iter().cartesian_product(1..versions);
+                Vec::from_iter(all.map(|(team, version)| net.roster(&team[0], version, team)))
+            };
+            give(&phone, &history(&net.teams[..split]));
+            miss(&net, &depot, &carrier, &harmless(&net));
+            phone.meet(&depot);
+            let witness = Node::new(&net, 19, &history(&net.teams[split..]));
+            let is_clear = || phone.status().unwrap().partly_stale.is_none();
+            let answers = |team: &Scope| phone.version(team).is_some();
+            let [dialer, listener] = order([&phone, &witness]);
+            net.meet_until(dialer, listener, 120.0, || {
+                if answers(&Scope::ALL) && !net.teams.iter().all(|team| answers(&team[0].scope)) {
+                    has_answered_for_roots_first.set(true);
+                    assert!(!is_clear(), "it refuses, though its status says that it does not");
+                }
+                false
+            });
+            assert!(is_clear());
+        });
+    }
+    assert!(has_answered_for_roots_first.get());
 }
 
 #[test]
