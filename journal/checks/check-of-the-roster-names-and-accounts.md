@@ -86,3 +86,7 @@ No key of another admin was refused, and a full meeting ended every refusal in e
 ## Not done
 
 Bugs 771, 4000, 6311 and 7105 were not tried on real daemons, and neither was a cut meeting with a root. The planted bugs were not run.
+
+## Six scripts that stalled
+
+Since the simulator lets the rest of a run come too late, it silences even a faultless link for a moment. Six of the saved scripts took that for a stalled meeting. Their loop now lets exactly that time pass, and any other step without progress still fails. That change has had no second reader.

@@ -34,6 +34,13 @@ impl Link {
         }
     }
 
+    /// Lets the time pass for which the simulator itself holds bytes back, and says whether there was any.
+    pub fn wait_out_silence(&self) -> bool {
+        let left = self.silent_until.saturating_sub(self.env.time.now());
+        self.env.time.advance(left);
+        !left.is_zero()
+    }
+
     /// Does one job or a few, and says whether there was any.
     pub(super) fn run_worker(&mut self, nodes: &mut [Node], end: usize) -> Checked<bool> {
         let mut has_worked = false;

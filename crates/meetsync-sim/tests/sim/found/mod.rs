@@ -142,7 +142,7 @@ impl Script {
     ) -> Checked<[Outcome; 2]> {
         let mut link = Link::open(nodes, [0, 1], faults, &self.env, self.rng.fork())?.unwrap();
         while link.is_open() {
-            assert!(link.step(nodes)?, "the meeting stalled");
+            assert!(link.step(nodes)? || link.wait_out_silence(), "the meeting stalled");
             between(nodes)?;
         }
         Ok(link.outcomes())
