@@ -901,8 +901,8 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8100](bug-8100-thieves-who-enroll-in-advance-slow-revocations.md) | Many thieves who enroll their keys in advance still slow revocations | open (stall) |
 | [8101](bug-8101-a-tally-calls-for-revocations-that-are-cut-off.md) | A tally called for revocations that are cut off | fixed |
 | [8102](bug-8102-filling-the-crowds-broke-old-stores.md) | Filling the list of crowds made old stores look damaged | fixed |
-| [8300](bug-8300-the-status-misses-a-refusal-in-mid-meeting.md) | In mid-meeting a team was refused while the status said that all is answered | open (stall) |
+| [8300](bug-8300-the-status-misses-a-refusal-in-mid-meeting.md) | In mid-meeting a team was refused while the status said that all is answered | fixed |
 | [8700](bug-8700-a-wipe-and-a-move-forget-removals.md) | A wipe and a move of the second folder forget removals | fixed |
-| [8701](bug-8701-a-lost-file-of-names-and-a-wipe.md) | A wipe forgets removals if the file with the rosters' names is lost too | open (wrong yes) |
+| [8701](bug-8701-a-lost-file-of-names-and-a-wipe.md) | A wipe forgets removals if the file with the rosters' names is lost too | fixed |
 
 <!-- to here -->

@@ -4,7 +4,6 @@ import os
 import unittest
 from pathlib import Path
 
-from known_issues import known_issue
 from support import NO, STALE, YES, Device, ProcessTest
 from test_kept_in_repair import enroll
 
@@ -102,7 +101,6 @@ class WithThePreviousRelease(ProcessTest):
     def test_control_it_finishes_its_call_to_a_phone_of_a_small_team(self):
         self.assert_it_finishes_its_call_to_a_phone(10)
 
-    @known_issue(7102, "'cut' != 'partial'")
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
 
