@@ -245,3 +245,34 @@ fn a_meeting_that_is_cut_in_mid_run_keeps_all_that_has_arrived() {
 fn a_run_whose_link_falls_silent_is_committed_in_time() {
     assert_nothing_is_lost(|mut call| call.run_until(call.silent_from + LONGEST_RUN));
 }
+
+/// Neither side has met anybody else, so each answer rests on this meeting. Dropping the sessions stands for a kill.
+#[test]
+fn no_answer_comes_ahead_of_a_removal_that_waits_in_a_run_wherever_the_meeting_is_killed() {
+    let net = Network::new();
+    let first = Vec::from_iter(net.teams.iter().map(|team| net.roster(&team[0], 1, team)));
+    let removal = |team: &Vec<meetsync_testkit::Member>| net.roster(&team[0], 1 << 50, &team[..5]);
+    let news = [0..12, 12..24].map(|teams| {
+        [net.filler_in(teams.clone(), 250), net.teams[teams].iter().map(removal).collect()].concat()
+    });
+    for millis in (50..1500).step_by(110) {
+        let devices = <[Device; 2]>::from(net.pair(&first));
+        devices.iter().zip(&news).for_each(|(device, news)| give(device, news));
+        let denials = || {
+            let answers = devices.iter().rev().zip(net.teams.chunks(12)).flat_map(|(taker, teams)| {
+                teams.iter().filter_map(|team| taker.is_allowed(&team[5].key(), &team[0].scope).ok())
+            });
+            answers.inspect(|is_allowed| assert!(!is_allowed, "killed at {millis} ms")).count()
+        };
+        let mut call = Call::new(&net, devices.each_ref(), Speed::STANDARD, true);
+        while call.now < Duration::from_millis(millis) && call.step() {
+            denials();
+        }
+        drop(call);
+        denials();
+
+        let mut call = Call::new(&net, devices.each_ref(), Speed::STANDARD, true);
+        call.run_until(Duration::MAX);
+        assert_eq!((call.finish().map(|report| report.outcome), denials()), ([Outcome::Complete; 2], 24));
+    }
+}

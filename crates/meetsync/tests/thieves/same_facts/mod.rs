@@ -8,5 +8,6 @@ pub mod guessing;
 pub mod known_full;
 pub mod leading;
 pub mod prefix_collisions;
+mod runs;
 pub mod sending;
 pub mod versions;
