@@ -110,11 +110,13 @@ impl Agreements {
     /// covers are dropped. One stays if the peer has since come to repeat a further key, on which it may be the second word.
     pub fn conclude(&mut self, meeting: u64) {
         Arc::make_mut(&mut self.found_full).remove(&meeting);
-        for new in self.kept.clone().iter().filter(|agreement| agreement.meeting == meeting) {
+        let all = self.kept.iter().chain(self.team_words.all());
+        for new in all.filter(|agreement| agreement.meeting == meeting).cloned().collect_vec() {
             let is_covered =
                 |old: &Agreement| new.replaces(old) && new.sources().all(|key| old.sources().contains(key));
-            Arc::make_mut(&mut self.kept)
-                .retain(|old| old.meeting == meeting || old.as_of > new.as_of || !is_covered(old));
+            let stays = |old: &Agreement| old.meeting == meeting || old.as_of > new.as_of || !is_covered(old);
+            Arc::make_mut(&mut self.kept).retain(|old| stays(old));
+            self.team_words.retain(stays);
         }
     }
 

@@ -39,6 +39,10 @@ impl TeamWords {
         self.words.is_empty()
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = &Arc<Agreement>> {
+        self.words.iter().map(|word| &word.agreement)
+    }
+
     /// Those whose witnesses speak for `scope`.
     pub fn about(&self, scope: &Scope) -> Vec<Arc<Agreement>> {
         let places = scope.and_above().flat_map(|kept| self.places_of(&kept));
