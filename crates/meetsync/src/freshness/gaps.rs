@@ -2,6 +2,8 @@
 //!
 //! Every answer that a further roster could change gets its support from [`AnswerContext::support_for_all_of`].
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 
 use super::support::HasSay;
@@ -122,16 +124,20 @@ impl AnswerContext<'_> {
         if self.agreements.iter().all(|it| it.full_at_witness.is_empty()) {
             return Ok(support);
         }
+        // If they are too many to list, the revoked ones count too.
         let admins = match subject {
             Subject::Team(team, _) => self.trust.admins_of(team, view.caps().team_admins)?,
-            Subject::Below(tops) => Some(tops.to_vec()),
+            Subject::Below(_) => None,
         };
-        let matters = |full: &&Subtree| {
-            admins.as_ref().is_none_or(|all| all.iter().any(|it| full.holds(it)))
-                || matches!(subject, Subject::Below(tops) if tops.iter().any(|top| top.holds(full)))
-        };
-        let full_at =
-            |it: &Agreement| it.full_at_witness.iter().filter(matters).find(|it| !it.is_empty()).cloned();
+        let mut mattering = HashSet::new();
+        for full in self.agreements.iter().flat_map(|it| &it.full_at_witness).unique() {
+            let matters = match &admins {
+                Some(admins) => admins.iter().any(|it| full.holds(it)),
+                None => subject.overlaps(view, full)?,
+            };
+            mattering.extend((matters && !full.is_empty()).then_some(full));
+        }
+        let full_at = |it: &Agreement| it.full_at_witness.iter().find(|it| mattering.contains(it)).cloned();
         let Some(full) = self.agreements.iter().find_map(|it| full_at(it)) else { return Ok(support) };
         Ok(find(&|it| full_at(it).is_none())?.or(Err(no_room(&full))))
     }
