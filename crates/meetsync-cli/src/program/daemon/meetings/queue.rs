@@ -74,11 +74,19 @@ impl<Call: Clone + PartialEq> Queue<Call> {
     }
 
     fn fill_places(&self, state: &mut State<Call>) {
-        while state.served.len() < self.places && state.serve_next() {}
+        while (state.served.len() < self.places || state.is_held_up_by_one_key()) && state.serve_next() {}
     }
 }
 
 impl<Call> State<Call> {
+    /// Whether one key has over half of the places, as no honest one has, and another waits. That one is then
+    /// [next](Self::serve_next), and the places at most double.
+    fn is_held_up_by_one_key(&self) -> bool {
+        let places = self.served.iter().map(|(chain, _)| &chain[..]).counts();
+        let holder = places.into_iter().find(|(_, count)| 2 * count > self.served.len());
+        holder.is_some_and(|(holder, _)| self.waiting.origins().any(|chain| chain != holder))
+    }
+
     /// Lets in the oldest caller of the subtree that has the fewest places, level by level.
     fn serve_next(&mut self) -> bool {
         let mut candidates = self.waiting.origins().enumerate().collect_vec();
@@ -124,6 +132,30 @@ mod tests {
     fn callers_that_never_leave_keep_nobody_out() {
         let queue = Queue::new(1, 1);
         assert!((0..3).all(|call| queue.wait_for_place(chain(1, call), &call)));
+    }
+
+    /// How many of a thief's 20 further calls and of a `crowd` from elsewhere wait, if the thief has every place.
+    fn left_waiting(thiefs_keys: u8, crowd: u8) -> [usize; 2] {
+        let queue = Queue::new(64, 512);
+        (0..64).for_each(|call| assert!(queue.wait_for_place(chain(1, call % thiefs_keys), &call)));
+        let mut state = queue.state.lock();
+        for call in 64..84 + crowd {
+            let chain = if call < 84 { chain(1, call % thiefs_keys) } else { chain(2, call) };
+            state.waiting.enter(chain, (call, Arc::default()));
+        }
+        queue.fill_places(&mut state);
+        [1, 2].map(|admin| state.waiting.origins().filter(|chain| chain[1].0[0] == admin).count())
+    }
+
+    #[test]
+    fn one_key_in_every_place_leaves_as_many_to_others_and_gets_no_more() {
+        assert_eq!([0, 30, 100].map(|crowd| left_waiting(1, crowd)), [[20, 0], [20, 0], [20, 36]]);
+    }
+
+    #[test]
+    #[should_panic(expected = "each waits for a standstill")] // Known issue: bug 8900.
+    fn so_do_the_keys_of_a_stolen_admin() {
+        assert_eq!(left_waiting(4, 30), [20, 0], "each waits for a standstill");
     }
 
     #[test]
