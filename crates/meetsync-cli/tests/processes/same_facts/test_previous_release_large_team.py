@@ -23,14 +23,14 @@ def carry(source, sink, most_bytes):
 
 @unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
 class LargeTeam(ProcessTest):
-    def begin(self, root, role="device"):
+    def begin(self, root, role="device", facts_per_region=1000):
         root.ok("found")
         self.root, self.network = root.serve(), bytes.fromhex(root.ok("status")["network"])
         self.unlisted = [self.enroll("device", TEAM)[1] for _ in range(30)][0]["body"]["key"]
         self.phone, request = root.request("phone", "--keep", TEAM)
         self.phone.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM, "--role", role)["welcome"])
         for region in range(20):
-            self.add_subkeys(*self.enroll("admin", f"south{region}"), 1000)
+            self.add_subkeys(*self.enroll("admin", f"south{region}"), facts_per_region)
         self.sign_roster(1)
         self.phone.serve().ok("meet", root.address)
 
@@ -78,8 +78,8 @@ class LargeTeam(ProcessTest):
         self.phone.serve().run("meet", self.link_that_breaks_after(150_000))
         self.assertEqual(self.answers(), [YES, NO])
 
-    def assert_an_idle_meeting_is_short(self, root):
-        self.begin(root)
+    def assert_an_idle_meeting_is_short(self, root, **sizes):
+        self.begin(root, **sizes)
         idle = self.phone.ok("meet", root.address)
         self.assertEqual(self.answers(), [YES, NO])
         self.assertLess(idle["bytes_received"], 10_000, "it is sent the other regions again")
@@ -89,6 +89,12 @@ class LargeTeam(ProcessTest):
 
     def test_nor_does_one_of_the_previous_release(self):
         self.assert_an_idle_meeting_is_short(Previous(self, "root"))
+
+    def test_nor_if_each_other_region_is_small(self):
+        self.assert_an_idle_meeting_is_short(Previous(self, "root"), facts_per_region=100)
+
+    def test_nor_if_all_of_them_would_fit_one_sketch(self):
+        self.assert_an_idle_meeting_is_short(Previous(self, "root"), facts_per_region=10)
 
     def test_orphans_cross_both_ways_though_the_phone_hangs_up(self):
         self.begin(Previous(self, "root"))

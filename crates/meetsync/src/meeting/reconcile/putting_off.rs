@@ -11,7 +11,7 @@ use crate::fact::Role;
 use crate::meeting::Result;
 use crate::meeting::codec::List;
 use crate::meeting::keeps::is_kept_more_widely_by_earlier_rule;
-use crate::meeting::limits::MAX_PARTS;
+use crate::meeting::limits::{MAX_LISTED, MAX_PARTS};
 use crate::meeting::message::{Ask, Message};
 use crate::store::View;
 use crate::store::address::{self, Address, Span, Tier};
@@ -23,20 +23,44 @@ const FIRST_PUT_OFF: u64 = 256;
 #[derive(Default)]
 pub struct PuttingOff {
     count: u64,
+    do_members_differ: bool,
 }
 
 impl PuttingOff {
     /// The answer that puts off a question, if it is one of those.
     pub fn answer(&mut self, context: &ExchangeContext, ask: &Ask, span: &Span) -> Result<Option<Message>> {
-        let steps = context.progress.changes + context.inbox.facts + context.outbox.facts_taken();
-        let is_one = ask.estimator.count() > 0
-            && self.count < FIRST_PUT_OFF + steps
-            && context.progress.is_unkept(span)
-            && is_kept_more_widely_by_earlier_rule(context.host, context.parameters)?;
+        let is_one =
+            ask.estimator.count() > 0 && context.progress.is_unkept(span) && self.may_go_on(context)?;
         self.count += u64::from(is_one);
         // The leader queues a span again if it is too large to move, and does not divide it if this side seems to have more.
         let (cuts, parts) = (List::default(), List(vec![Estimator::endless()]));
         Ok(is_one.then_some(Message::Parts { id: ask.id, cuts, parts, vouches: false }))
+    }
+
+    /// Whether to divide a partly kept span, and give its unkept parts an endless size at once. With their true size, the
+    /// leader would join the small ones to kept parts and send them, and ask about empty stretches within the large ones.
+    /// A leader of this release begins no question outside the spans that it takes to be kept.
+    pub fn applies_to_parts(
+        &mut self,
+        context: &ExchangeContext,
+        ask: &Ask,
+        span: &Span,
+        mine: &Counts,
+    ) -> Result<bool> {
+        // A new member's subtree would get that size too, and wait until no more can be put off.
+        self.do_members_differ |=
+            Tier::of(&span.start) == Tier::Members && ask.estimator.difference(mine) > 0;
+        Ok(!self.do_members_differ
+            && ask.estimator.count() > mine.count + MAX_LISTED
+            && Tier::of(&span.start) == Tier::Rest
+            && context.progress.is_unkept_at(&span.start)
+            && self.may_go_on(context)?)
+    }
+
+    fn may_go_on(&self, context: &ExchangeContext) -> Result<bool> {
+        let steps = context.progress.changes + context.inbox.facts + context.outbox.facts_taken();
+        Ok(self.count < FIRST_PUT_OFF + steps
+            && is_kept_more_widely_by_earlier_rule(context.host, context.parameters)?)
     }
 
     pub fn has_begun(&self) -> bool {
