@@ -7,7 +7,7 @@ use crate::meeting::progress::MeetingProgress;
 use crate::meeting::reconcile::ExchangeContext;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::{Host, Result};
-use crate::store::address::{Span, Tier};
+use crate::store::address::{self, Span, Tier};
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -20,14 +20,22 @@ pub(super) struct Backlog {
 }
 
 impl Leader {
-    /// Takes the `parts` into which an answer has divided `task`.
+    /// Takes the `parts` into which an answer has divided `task`. What lies below a revoked key is no backlog, since it
+    /// will not cross.
     pub(super) fn note_backlog(
         &mut self,
         context: &ExchangeContext,
         task: &Task,
         parts: &[(Span, SpanSize)],
-    ) {
-        self.backlog.note(context, task, parts.iter().map(|(span, size)| (span, size.difference)));
+    ) -> Result<()> {
+        let (view, mut live) = (context.view()?, Vec::new());
+        for (span, size) in parts {
+            if !size.is_large || view.first_revoked(&address::subtree_around(span))?.is_none() {
+                live.push((span, size.difference));
+            }
+        }
+        self.backlog.note(context, task, live);
+        Ok(())
     }
 
     /// Heads count only between witnesses.

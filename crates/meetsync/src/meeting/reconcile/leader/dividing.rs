@@ -79,7 +79,7 @@ impl Leader {
         let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         let is_backlog = difference > context.caps().own_teams_first_from;
         self.has_backlog |= is_backlog;
-        self.note_backlog(context, &task, &parts);
+        self.note_backlog(context, &task, &parts)?;
         if task.level == 0 && (task.tier() <= Tier::Members || is_backlog) {
             self.own_teams.split_from(&task.span);
         }
