@@ -2,7 +2,7 @@
 import math
 
 from ..judge.findings import Findings
-from ..judge.freshness import acts_fresh, may_be_enrolled_since
+from ..judge.freshness import acts_fresh, may_be_called_revoked, may_be_enrolled_since
 from ..judge.gap import may_have_missed, witness_may_warn
 from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
@@ -132,6 +132,9 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
                 has_cause = may_await(history, call, before, history.timelines[run.device])
             else:
                 has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room
+                # A key's sponsor has told of its revocation in a meeting that was cut, so a yes would be wrong.
+                recent = (visit for visit in met if call.start < visit.end + period)
+                has_cause = has_cause or reason == "not_agreed" and any(may_be_called_revoked(history, call, visit) for visit in recent)
             if not has_cause:
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)

@@ -53,7 +53,14 @@ def may_have_missed(history: History, call: Call) -> bool:
         return True
     runs = [each for each in history.runs_of[run.device] if each.start <= call.end]
     has_met = any(history.keys[visit.peer.device] == peer and visit.start <= call.end for each in runs for visit in each.contacts)
-    return has_met and not has_come_back(history, call, peer)
+    return (has_met or has_called_as_newcomer(history, call, peer)) and not has_come_back(history, call, peer)
+
+
+def has_called_as_newcomer(history: History, call: Call, peer: str) -> bool:
+    """A courier is no device of the fleet, so its meetings are not among the contacts."""
+    couriers = (run for run in history.couriers if any(status.body["key"] == peer for status in run.statuses()))
+    meetings = (each for run in couriers for each in run.all_calls if each.op in ("meetings", "newcomer calls", "recruit calls") and each.start <= call.end)
+    return any(each.body and each.body.get("peer") == history.keys[call.run.device] for each in meetings)
 
 
 def has_come_back(history: History, call: Call, peer: str) -> bool:
@@ -101,8 +108,8 @@ def may_be_open(history: History, timeline: list[Any], start: float, end: float,
 
 
 def may_lack_names(timeline: list[Any]) -> bool:
-    """Whether the second folder may have failed to name a roster by the end of `timeline`. An earlier release names none."""
-    return any(item.is_old or item.tight_since < math.inf if isinstance(item, Run) else item.get("kind") == "second copy" for item in timeline)
+    """Whether the second folder may have failed to name a roster by the end of `timeline`. A release before 0.3.0 names none."""
+    return any(item.lacks_forgotten or item.tight_since < math.inf if isinstance(item, Run) else item.get("kind") == "second copy" for item in timeline)
 
 
 def last_without_room(run: Run, until: float) -> float:

@@ -1,6 +1,8 @@
 """A cut meeting explains a refusal only about a key that the peer is above, and may have held revoked."""
 import unittest
 
+from .. import contract
+from ..contract.lines import LOCAL
 from ..judge import freshness, judge
 from .limits import FIRST, Limits
 from .story import COMPLETE, CUT, stale
@@ -29,8 +31,10 @@ class CalledRevoked(Limits):
 
 class Refusals(unittest.TestCase):
     def is_explained(self, lies):
-        found = judge([CalledRevoked(lies).events], 0.001, [freshness]).violations
-        return not any("not_agreed" in each for each in found.get(freshness.AVAILABLE, ()))
+        found = judge([CalledRevoked(lies).events], 0.001, [freshness, contract]).violations
+        [of_the_design, of_the_contract] = (not any("not_agreed" in each for each in found.get(line, ())) for line in (freshness.AVAILABLE, LOCAL))
+        self.assertEqual(of_the_design, of_the_contract, lies)
+        return of_the_design
 
     def test_the_named_key_and_those_below_it_may_be_refused(self):
         for key in "TK":

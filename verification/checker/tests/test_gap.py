@@ -25,6 +25,11 @@ class HeldBack(Witnesses):
         ample, self.free = self.free, self.said("room", 0)
         self.start("b", *FIRST)
         self.call("b", "meetings", DECLINED, address="a")
+        if called := self.said("a newcomer calls", None):
+            self.runs["n"] = len(self.events)
+            self.note("start", run=self.runs["n"], device=None)
+            self.status("n", 0, caught_up=False)
+            self.call("n", "newcomer calls", {**DECLINED, "peer": called}, address=called.lower())
         self.free = ample
         self.start("b", *FIRST)
         for pause in 0, self.said("seconds with room", 1):
@@ -34,7 +39,30 @@ class HeldBack(Witnesses):
         self.ask("b", op, self.said("reply", stale("facts_missed", peer=self.said("it waits for", "A"))), None, **args)
 
 
+class Wiped(Witnesses):
+    def chapters(self):
+        return (self.wipe,)
+
+    def note(self, event, **fields):
+        is_first_of_b = event == "start" and fields["device"] == "b" and not any(each.get("kind") == "wipe" for each in self.events)
+        super().note(event, **fields | ({"lacks_forgotten": self.said("it ran 0.2.0", False)} if is_first_of_b else {}))
+
+    def wipe(self):
+        for device in "rb":
+            self.start(device, *FIRST)
+            self.link(device)
+        self.note("fault", device="b", kind="wipe")
+        self.start("b", *FIRST)
+        self.call("b", "meetings", WHOLE, address="r")
+        self.ask("b", "roster", stale("facts_missed", peer=None), None, team="t")
+
+
 class Gap(unittest.TestCase):
+    def test_a_wipe_explains_it_only_after_a_release_that_names_no_rosters(self):
+        for was_old in True, False:
+            found = judge([Wiped({"it ran 0.2.0": was_old}).events], 0.001, [reasons]).violations
+            self.assertEqual(any("facts_missed" in each for each in found.get(reasons.REASON, ())), not was_old)
+
     def broken(self, lies, word):
         found = judge([HeldBack(lies).events], 0.001, [contract, gap, reasons]).violations
         return {promise for promise, complaints in found.items() if any(word in each for each in complaints)}
@@ -47,6 +75,10 @@ class Gap(unittest.TestCase):
         lies = {"room": 1 << 30}, {"question": ("trusted", {"key": "D"})}, {"it waits for": "D"}, {"it then meets": "a"}, {"seconds with room": 11}
         for each in lies:
             self.assertEqual(self.broken(each, "facts_missed"), {HONEST, reasons.REASON}, each)
+
+    def test_it_may_name_a_newcomer_that_has_called_it(self):
+        for called, broken in ("B", set()), ("A", {HONEST, reasons.REASON}):
+            self.assertEqual(self.broken({"a newcomer calls": called, "it waits for": "N"}, "facts_missed"), broken)
 
     def test_no_answer_is_given_within_that_period(self):
         answer = {"reply": {"roster": None, "conflicts": []}}
