@@ -1,0 +1,18 @@
+# Bug 8903: a partial phone that is dialed can spend its whole timeout on questions
+
+Status: open (stall). A partial phone's scopes have had very many admins and devices, and a whole device dials it. A meeting with nothing to bring can then take half a megabyte and over a second of the phone's processor, and it is cut if that outlasts `idle_timeout`. Let the phone dial, or raise that timeout.
+
+**Found by** the history checker with `--partial --old-program`, in [an independent check](../checks/check-of-the-faster-meeting.md). No answer is wrong, and the speed work did not breed it.
+
+After the faults had stopped, three whole devices dialed one phone at once, again and again for seven minutes. It kept eight teams, held 5,487 facts, and the checker's timeout is 3 s.
+The meetings were cut as "nothing moved for too long", after about 190 KB and no fact. The phone's processor was busy with sets of spans. The fleet never settled, and the run was stopped.
+
+Copies of the phone's and a depot's folders then met alone, with a timeout of 30 s, on debug builds and a loaded machine. These are the second, idle meetings:
+
+| build | bytes from the phone | to the phone | seconds | outcome |
+| --- | --- | --- | --- | --- |
+| `200166c0`, before the speed work | 480,658 | 53,300 | 2.2 | finished |
+| `51e724ce` | 480,594 | 53,984 | 1.4 | finished |
+
+**Likely cause,** by reading. A partial leader asks about each kept span by itself, since it cannot tell what the follower has between them (`reconcile/leader/pieces.rs`). Only facts renew the timeout, and agreed spans do not.
+The spans were not counted, and that it helps if the phone dials was not tried on these folders. [Bug 7102](bug-7102-an-earlier-depot-resends-the-network.md) has related costs. **No marked test shows this yet.**
