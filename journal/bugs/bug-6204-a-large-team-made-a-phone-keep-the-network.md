@@ -21,3 +21,7 @@ A second opinion asked about teams of 300, chains of admins of the whole network
 **Cost.** With 10,000 other devices directly below the root, a new member costs a phone 10 ms, against 40. [Bug 6200](bug-6200-a-large-team-makes-long-meetings.md) has what a large team costs.
 
 **Left.** A phone that has already taken the network stops fetching it, but keeps what it has until its store is made anew. If it is handed the revocation of a subkey in that surplus, it honours it but does not pass it on (reasoned).
+
+## A later find: news overtook the members that make a subtree kept
+
+`test_a_subtree_that_is_kept_only_for_its_size_gives_no_answer_about_other_scopes` failed in 6 of 21 runs, also with commit 200166c0. The sender named a fact of such a subtree as news, ahead of the last members. By the trace, the peer dropped it as not kept, and it was not sent again, so the subtree stayed unsettled until the next meeting. A device now names no fact beyond a partial peer's scopes before the members are settled. The test then passed 24 of 24 runs.

@@ -55,6 +55,8 @@ pub struct NamingContext<'a> {
     pub queued_news: usize,
     /// Heads have most of the link, so the sources of what was held before gain no speed from the peer's requests.
     pub have_heads_priority: bool,
+    /// Whether a partial peer may drop an item, for lack of members that are still to cross. It would not be sent again.
+    pub is_too_early: &'a dyn Fn(&[u8]) -> bool,
 }
 
 #[derive(Default)]
@@ -260,8 +262,10 @@ impl Source {
             }
             named.insert(name);
             // No span that was agreed before it came has a fact that has just arrived.
-            let is_sought =
-                |address: &[u8]| progress.is_open_at(address) || (is_fresh && progress.is_kept_at(address));
+            let is_sought = |address: &[u8]| {
+                (progress.is_open_at(address) || (is_fresh && progress.is_kept_at(address)))
+                    && !(context.is_too_early)(address)
+            };
             if !names_facts || view.items_named(&name)?.iter().any(|item| is_sought(&item.address)) {
                 names.push(name);
             }
