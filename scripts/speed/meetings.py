@@ -3,7 +3,7 @@
 import json
 import math
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -109,7 +109,7 @@ class Setting:
             pairs = max(1, min(pairs, len(stage.cores) // 4))
         flash = ["--fsync-ms", row.fsync_ms] if row.fsync_ms else []
         more = [*flash, *(["--setting", row.setting] if row.setting else [])]
-        more += ["--facts", row.facts] if row.facts else []
+        stage = replace(stage, facts=row.facts or stage.facts)
         figures = self.bench(stage, row.name, "--meetings", self.meetings or meetings, "--pairs", pairs, *more)
         if row.figures:
             yield from ((ours, figures[theirs]) for theirs, ours in row.figures.items())
