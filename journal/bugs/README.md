@@ -904,5 +904,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8300](bug-8300-the-status-misses-a-refusal-in-mid-meeting.md) | In mid-meeting a team was refused while the status said that all is answered | fixed |
 | [8700](bug-8700-a-wipe-and-a-move-forget-removals.md) | A wipe and a move of the second folder forget removals | fixed |
 | [8701](bug-8701-a-lost-file-of-names-and-a-wipe.md) | A wipe forgets removals if the file with the rosters' names is lost too | fixed |
+| [8900](bug-8900-a-thief-makes-a-crowd-queue.md) | A thief can make a depot serve a crowd at one caller a second | open (stall) |
+| [8901](bug-8901-a-team-word-outlives-its-witnesss-later-word.md) | A team word outlived what its witness said later | fixed |
+| [8902](bug-8902-a-full-subtree-stops-teams-with-many-admins.md) | A subtree that is full at the witness stopped every team with over 256 admins | fixed |
+| [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
 
 <!-- to here -->
