@@ -12,4 +12,4 @@ The file `acknowledged` in the second folder was deleted or emptied, and the sto
 
 **Left.** If the seal is lost as well, the second folder passes for a new one, although its revocations may show a past. That was read, not run.
 
-**Test.** `test_the_file_with_the_names_is_lost` has lost its mark. Its last assertion now wants the refusal to outlast the removal's return, since nothing names what else is missing.
+**Test.** `test_the_file_with_the_names_is_lost` has lost its mark. Its last assertion now wants the refusal to outlast the removal's return, since nothing names what else is missing. It then wants the reason `facts_missed`, and a no after `declare-current --handed-in-again`.

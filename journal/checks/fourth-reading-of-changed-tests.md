@@ -2,7 +2,7 @@
 
 By someone who wrote none of these changes. Most come from [the check of the faster meeting](check-of-the-faster-meeting.md).
 
-**Three judges and one test are too loose.** Each lets a false refusal pass, and none a wrong yes. No code was changed, so the narrowings below are neither built nor tried.
+**Three judges and one test were too loose.** Each let a false refusal pass, and none a wrong yes. The reading changed no code. All four narrowings have since been [applied](#applied).
 
 The nine unit tests of these judges pass. "Shown" means that a made-up history, varied from those tests, was judged. The Rust and the process test were only read.
 
@@ -24,6 +24,19 @@ The gap itself must still have a cause. The older rule for the fleet's own peers
 **The last assertion of [bug 8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md)'s test.** The assertion against the wrong yes is unchanged, and the longer refusal is what [the manual](../../docs/behaviour.md#facts-that-it-cannot-name) says.
 But the old test showed that the device answers again (promise 10). Now one that refuses for ever, for any reason, passes.
 *Narrowing:* also assert the reason `facts_missed`, then run `declare-current --handed-in-again`, and assert `NO`.
+
+## Applied
+
+All four are done, by someone other than the reader. No third person has read them. Each of these unit tests failed with the loose judge:
+
+- The contract's rule: a new case of `test_nothing_else_is`, in `test_called_revoked.py`.
+- `may_lack_names`: `test_after_an_upgrade_only_the_old_second_folder_explains_it`, in `test_gap.py`.
+- `may_warn`: `test_a_witness_of_a_release_without_gaps_warns_of_none`, there too. The rule keeps `is_old` beside `lacks_forgotten`.
+- `has_called_as_newcomer`: `test_it_may_not_name_one_that_called_while_it_had_room`, there too. The older rule for the fleet's own peers still has the flaw.
+
+Bug 8701's test now asserts the reason and the cure. It runs real daemons, so it has no made-up history. It passes with the fix, and fails at its first assertion on a build without it.
+
+162 of the checker's unit tests pass, and so does one real run of 25 s (`test_the_promises_hold`). No fleet with an older release was run under the narrowed judges.
 
 ## Accepted
 

@@ -1,5 +1,6 @@
 """A refusal is always safe, so it is counted, and its reason is held to the plain meaning of its words."""
 import math
+from collections.abc import Iterator
 
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh, may_be_called_revoked, may_be_enrolled_since
@@ -38,14 +39,18 @@ def check(history: History, findings: Findings) -> None:
 
 
 def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None = None, despite_new_members: bool = True) -> bool:
-    """In the period it has finished a meeting with a sound peer that called itself a witness, and both are still trusted.
+    return any(meetings_that_make_due(history, call, held, subtree, despite_new_members))
+
+
+def meetings_that_make_due(history: History, call: Call, held: Trust, subtree: str | None, despite_new_members: bool = True) -> Iterator[Call]:
+    """Those that it has finished in the period with a sound peer that called itself a witness, if both are still trusted.
 
     One does not count if its link went down before it had settled `subtree`.
     Unless `despite_new_members`, nor does one with a partial device that lacked nothing, before a member there was enrolled.
     """
     run, period = call.run, history.boots[0]["stale_after"]
     if run.on_damage or not held.trusted(history.keys[run.device]):
-        return False
+        return
     for visit in run.contacts:
         meeting, peer = visit.meeting, visit.peer
         if meeting.run is run and meeting.body and meeting.end < call.start and call.end < meeting.start + period:
@@ -60,8 +65,7 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             is_finished &= not (subtree and keeps_less and is_kept_since(history, meeting, peer, subtree, held))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
                 if call.body or not (witness_lacks_roster(history, call, meeting, peer) or witness_may_warn(history, call, meeting, peer)):
-                    return True
-    return False
+                    yield meeting
 
 
 def may_need_more(history: History, call: Call, before: Trust, after: Trust) -> bool:
@@ -130,11 +134,12 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             is_true = True
             if reason == "fact_awaited":
                 has_cause = may_await(history, call, before, history.timelines[run.device])
+            elif reason == "not_agreed":
+                latest = max(meetings_that_make_due(history, call, after, staleness.get("subtree")), key=lambda meeting: meeting.start, default=None)
+                # Since then, a key's sponsor may have told of its revocation in a meeting that was cut, so a yes would be wrong.
+                has_cause = latest is None or may_be_called_revoked(history, call, latest)
             else:
-                has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room
-                # A key's sponsor has told of its revocation in a meeting that was cut, so a yes would be wrong.
-                recent = (visit for visit in met if call.start < visit.end + period)
-                has_cause = has_cause or reason == "not_agreed" and any(may_be_called_revoked(history, call, visit) for visit in recent)
+                has_cause = lacked_room
             if not has_cause:
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)

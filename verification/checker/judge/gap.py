@@ -4,6 +4,7 @@ from functools import cache
 from typing import Any
 
 from .findings import Findings
+from .harm import has_had_time_and_room
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Call, History, Run
 from .lost_rosters import surely_in_force
 
@@ -60,7 +61,14 @@ def has_called_as_newcomer(history: History, call: Call, peer: str) -> bool:
     """A courier is no device of the fleet, so its meetings are not among the contacts."""
     couriers = (run for run in history.couriers if any(status.body["key"] == peer for status in run.statuses()))
     meetings = (each for run in couriers for each in run.all_calls if each.op in ("meetings", "newcomer calls", "recruit calls") and each.start <= call.end)
-    return any(each.body and each.body.get("peer") == history.keys[call.run.device] for each in meetings)
+    return any(each.body and each.body.get("peer") == history.keys[call.run.device] and may_have_lacked_room(history, call.run.device, each) for each in meetings)
+
+
+def may_have_lacked_room(history: History, device: str, meeting: Call) -> bool:
+    """A run of `device` overlaps the meeting, and its disk was tight by the meeting's end. A run may last until the next starts."""
+    runs = history.runs_of[device]
+    ends = [*(run.start for run in runs[1:]), math.inf]
+    return any(meeting.start - history.skew <= end and run.tight_since <= meeting.end + history.skew for run, end in zip(runs, ends, strict=True))
 
 
 def has_come_back(history: History, call: Call, peer: str) -> bool:
@@ -84,7 +92,7 @@ def witness_may_warn(history: History, call: Call, meeting: Call, witness: Run) 
 
 @cache
 def may_warn(history: History, run: Run, start: float, end: float) -> bool:
-    return not run.is_old and may_be_open(history, history.timelines[run.device], start, end, passes_on=True)
+    return not (run.is_old or run.lacks_forgotten) and may_be_open(history, history.timelines[run.device], start, end, passes_on=True)
 
 
 def may_be_open(history: History, timeline: list[Any], start: float, end: float, passes_on: bool, waited: float = 0) -> bool:
@@ -108,8 +116,22 @@ def may_be_open(history: History, timeline: list[Any], start: float, end: float,
 
 
 def may_lack_names(timeline: list[Any]) -> bool:
-    """Whether the second folder may have failed to name a roster by the end of `timeline`. A release before 0.3.0 names none."""
-    return any(item.lacks_forgotten or item.tight_since < math.inf if isinstance(item, Run) else item.get("kind") == "second copy" for item in timeline)
+    """Whether the second folder may have failed to name a roster by the end of `timeline`."""
+    was_harmed = any(item.tight_since < math.inf if isinstance(item, Run) else item.get("kind") == "second copy" for item in timeline)
+    return was_harmed or may_predate_names(timeline)
+
+
+def may_predate_names(timeline: list[Any]) -> bool:
+    """A release before 0.3.0 names no rosters. A later one names those of a store that it loads, and a restore may undo that."""
+    predates, copies = False, {}
+    for item in timeline:
+        if isinstance(item, Run):
+            predates = item.lacks_forgotten or predates and not has_had_time_and_room(item)
+        elif item.get("kind") == "backup":
+            copies[item["copy"]] = predates
+        elif item.get("kind") == "restore" and not item.get("store_only"):
+            predates |= copies.get(item["copy"], False)
+    return predates
 
 
 def last_without_room(run: Run, until: float) -> float:

@@ -23,6 +23,9 @@ class CalledRevoked(Limits):
         self.hand_in(self.said("the holder", carrier), "rt")
         if outcome := self.said("the meeting", CUT):
             self.call("b", "meetings", outcome, address=carrier)
+        if self.said("it agrees with d again", False):
+            self.time += 1
+            self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
         self.time += 1
         self.ask("b", "trusted", stale("not_agreed", subtree=self.said("it names", "T")), None, key=self.said("asked", "K"))
         for device in self.DEVICES:
@@ -48,5 +51,6 @@ class Refusals(unittest.TestCase):
             {"the meeting": COMPLETE},
             {"the carrier": "d"},
             {"the holder": "d"},
+            {"it agrees with d again": True},
         ):
             self.assertFalse(self.is_explained(lies), lies)

@@ -4,6 +4,7 @@ import unittest
 from .. import contract
 from ..contract.lines import HONEST, VERDICTS
 from ..judge import gap, judge, reasons
+from ..judge.history import History
 from .story import COMPLETE, stale
 from .witnesses import FIRST, Witnesses, roster
 
@@ -22,14 +23,15 @@ class HeldBack(Witnesses):
         for device, more in ("a", ["of B"]), ("r", []):
             self.start(device, *FIRST, *more)
             self.link(device)
+        if self.said("a newcomer called long before", False):
+            self.start("b", *FIRST)
+            self.newcomer_calls("B", COMPLETE)
+            self.time += 100
         ample, self.free = self.free, self.said("room", 0)
         self.start("b", *FIRST)
         self.call("b", "meetings", DECLINED, address="a")
         if called := self.said("a newcomer calls", None):
-            self.runs["n"] = len(self.events)
-            self.note("start", run=self.runs["n"], device=None)
-            self.status("n", 0, caught_up=False)
-            self.call("n", "newcomer calls", {**DECLINED, "peer": called}, address=called.lower())
+            self.newcomer_calls(called, DECLINED)
         self.free = ample
         self.start("b", *FIRST)
         for pause in 0, self.said("seconds with room", 1):
@@ -38,20 +40,33 @@ class HeldBack(Witnesses):
         op, args = self.said("question", ("roster", {"team": "t"}))
         self.ask("b", op, self.said("reply", stale("facts_missed", peer=self.said("it waits for", "A"))), None, **args)
 
+    def newcomer_calls(self, called, outcome):
+        self.runs["n"] = len(self.events)
+        self.note("start", run=self.runs["n"], device=None)
+        self.status("n", 0, caught_up=False)
+        self.call("n", "newcomer calls", {**outcome, "peer": called}, address=called.lower())
+
 
 class Wiped(Witnesses):
     def chapters(self):
         return (self.wipe,)
 
     def note(self, event, **fields):
-        is_first_of_b = event == "start" and fields["device"] == "b" and not any(each.get("kind") == "wipe" for each in self.events)
-        super().note(event, **fields | ({"lacks_forgotten": self.said("it ran 0.2.0", False)} if is_first_of_b else {}))
+        if event == "start" and fields["device"] == "b":
+            is_first = not any(each["event"] == "start" and each["device"] == "b" for each in self.events)
+            fields["lacks_forgotten"] = self.said("it ran 0.2.0" if is_first else "it still runs 0.2.0", False)
+        super().note(event, **fields)
 
     def wipe(self):
         for device in "rb":
             self.start(device, *FIRST)
             self.link(device)
-        self.note("fault", device="b", kind="wipe")
+        self.note("fault", device="b", kind="backup", copy="old")
+        if self.said("it is upgraded", False):
+            self.start("b", *FIRST)
+            self.call("b", "meetings", WHOLE, address="r")
+            self.time += 100
+        self.note("fault", device="b", **self.said("the loss", {"kind": "wipe"}))
         self.start("b", *FIRST)
         self.call("b", "meetings", WHOLE, address="r")
         self.ask("b", "roster", stale("facts_missed", peer=None), None, team="t")
@@ -62,6 +77,20 @@ class Gap(unittest.TestCase):
         for was_old in True, False:
             found = judge([Wiped({"it ran 0.2.0": was_old}).events], 0.001, [reasons]).violations
             self.assertEqual(any("facts_missed" in each for each in found.get(reasons.REASON, ())), not was_old)
+
+    def test_after_an_upgrade_only_the_old_second_folder_explains_it(self):
+        restore = {"kind": "restore", "copy": "old"}
+        for loss, is_explained in ({"kind": "wipe"}, False), ({**restore, "store_only": True}, False), (restore, True):
+            story = Wiped({"it ran 0.2.0": True, "it is upgraded": True, "the loss": loss})
+            found = judge([story.events], 0.001, [contract, reasons]).violations
+            for promise in HONEST, reasons.REASON:
+                self.assertEqual(any("facts_missed" in each for each in found.get(promise, ())), not is_explained, loss)
+
+    def test_a_witness_of_a_release_without_gaps_warns_of_none(self):
+        for is_still_old in True, False:
+            history = History([Wiped({"it ran 0.2.0": True, "it still runs 0.2.0": is_still_old}).events], 0.001)
+            run = history.runs_of["b"][-1]
+            self.assertEqual(gap.may_warn(history, run, run.end, run.end), not is_still_old)
 
     def broken(self, lies, word):
         found = judge([HeldBack(lies).events], 0.001, [contract, gap, reasons]).violations
@@ -79,6 +108,9 @@ class Gap(unittest.TestCase):
     def test_it_may_name_a_newcomer_that_has_called_it(self):
         for called, broken in ("B", set()), ("A", {HONEST, reasons.REASON}):
             self.assertEqual(self.broken({"a newcomer calls": called, "it waits for": "N"}, "facts_missed"), broken)
+
+    def test_it_may_not_name_one_that_called_while_it_had_room(self):
+        self.assertEqual(self.broken({"a newcomer called long before": True, "it waits for": "N"}, "facts_missed"), {HONEST, reasons.REASON})
 
     def test_no_answer_is_given_within_that_period(self):
         answer = {"reply": {"roster": None, "conflicts": []}}

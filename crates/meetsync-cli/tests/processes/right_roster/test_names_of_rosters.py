@@ -40,6 +40,10 @@ class WipedBesideAnotherChange(ProcessTest):
         self.assertEqual(answer(), STALE, "an older roster answers")
         root.ok("add", removal)
         self.assertEqual(answer(), NO if is_named else STALE)
+        if not is_named:
+            self.assertIn("facts_missed", self.tablet.run("--json", "check", member, "--team", "north").stdout)
+            self.tablet.ok("declare-current", "--handed-in-again", "--yes")
+            self.assertEqual(answer(), NO)
 
     def configure(self, settings):
         (self.tablet.dir / "config.toml").write_text(settings)
