@@ -104,3 +104,5 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [five-failing-seeds](five-failing-seeds.md) | Five failing seeds, traced |
 | [check-of-the-roster-names-and-accounts](check-of-the-roster-names-and-accounts.md) | The roster names, the gap's marker and the carrier's account |
 | [a-months-jobs](a-months-jobs.md) | A month's jobs by the manual alone, and the times of the main calls |
+| [check-of-the-faster-meeting](check-of-the-faster-meeting.md) | Runs, tallies and a depot's queue, and five fleets under faults |
+| [fourth-reading-of-changed-tests](fourth-reading-of-changed-tests.md) | The judges that those checks changed |

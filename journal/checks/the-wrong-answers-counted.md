@@ -20,3 +20,19 @@ Independent checks read each limit's argument. They took 771 off the limits, nar
 The library grew from 66,940 to 72,497 lines with its unit tests, and from 144 to 154 caps.
 
 **Not measured:** the time until a revocation is in force, and a meeting's cost, against `077a285c`. A commit that is no revocation now has a third sync, and the ballast adds 48 or 96 MiB to a device's disk.
+
+## A second pass
+
+The figures above are those of `200166c0`. Each wrong yes that was open then, and not by decision, has since had a fix or an attempt.
+
+| outcome | which |
+| --- | --- |
+| fixed | 6311, 6903, 6904, 6907, 7105 |
+| fixed down to a rest that is under a limit | 771 |
+| narrowed, and still open | 7201 |
+| an attempt failed, and is kept as a patch | 3 |
+| found by independent checks, and fixed | 8700 and 8701, which are rests of 6903 |
+
+The work on speed began after those attempts, with 3 and 7201 still open. It bred one wrong yes, 8901, which is fixed.
+Of the other bugs with files that these changes bred, 7300, 8101 and 8102 are fixed, and 8900 is open. The fix of 7102 also makes an earlier depot report a phone's calls as cut.
+The library grew to 76,286 lines with its unit tests.
