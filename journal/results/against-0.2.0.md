@@ -1,0 +1,53 @@
+# The meeting against release 0.2.0
+
+**One of 14 targets is met:** a single revocation beside live thieves. Every answer was right in all six runs.
+
+The two builds took turns, three times each, on an idle virtual machine with 32 cores (AMD EPYC). Each run was `scripts/speed meetings --seed 270110`, a seed on which nobody had tuned.
+The devices are real processes with 3 million facts, on the standard link. [The method](../decisions/measuring-on-the-link.md) has the rows. Each cell lists all three runs.
+
+| round trips until in force, slowest 1% of 300 meetings | `077a285c` | `a492c558` | target |
+| --- | --- | --- | --- |
+| 1 to 4 keys | 0.96, 1.01, 1.00 | 1.00, 1.04, 1.00 | 0.9 |
+| the same on a phone's flash | 1.26, 1.32, 1.28 | 1.34, 1.35, 1.37 | 1.1 |
+| 1 key beside 1 to 30 live thieves | 6.64, 6.68, 6.67 | 0.99, 1.02, 1.04 | 1.2, **met** |
+| 25 keys | 2.65, 2.89, 2.66 | 2.70, 2.72, 2.64 | 1.5 |
+| 25 keys beside thieves | 6.74, 6.64, 6.68 | 2.85, 2.93, 2.91 | 2.5 |
+| 200 keys | 8.49, 8.85, 8.75 | 5.79, 5.96, 5.79 | 3.8 |
+| 200 keys beside thieves | 15.6, 16.2, 14.9 | 7.17, 7.75, 7.35 | 5 |
+| 1 key while the device's cores do bulk work | 5.39, 5.10, 5.97 | 4.49, 3.96, 3.65 | 1.2 |
+
+| cost | `077a285c` | `a492c558` | target |
+| --- | --- | --- | --- |
+| 150 facts each way: CPU ms of both sides | 128, 172, 140 | 62.3, 66.5, 66.2 | 45 |
+| the same: syncs | 165, 166, 166 | 16.8, 16.8, 16.8 | 12 |
+| 30 facts: CPU ms | 21.9, 29.3, 23.5 | 15.8, 16.7, 16.5 | 14 |
+| the same: syncs | 23.6, 23.4, 23.6 | 7.08, 7.08, 7.08 | 6 |
+| meetings a second for a depot's core | 25.5, 26, 24.8 | 32.2, 32.6, 36.1 | 80 |
+| a live thief's share of a small fleet's airtime, % | 49.5, 49.3, 49.4 | 48.6, 48.9, 49.3 | 5 |
+
+## What the misses have shown
+
+- **A few keys, and 25, gained nothing.** On a phone's flash all three runs were slower than before, by about 5%. That was not traced. [A longer first flight](../decisions/long-first-flight.md) helps 25 keys, and is off because it leaks.
+- **200 keys** take 4.8 round trips in the median meeting, where [short runs](../decisions/bursts.md) gave 4.2. The earlier release also slows down over 300 meetings, from 4.7 to 7.4. The revoked keys that pile up are the likely cause, which was not traced.
+- **Bulk work** holds [the commit lock](../decisions/right-of-way.md), and not the processor.
+- **A usual meeting is one commit for each side,** of [seven syncs](../decisions/cost-of-a-commit.md). The [profile of what is left](../decisions/commit-by-runs.md) is flat.
+- **The thief's share** stays, since [the ration lost](../decisions/ration.md).
+
+## With a peer of 0.2.0
+
+The listener ran `077a285c`, and the dialer that release or `ae55698f`, in turn. These are quick runs of 14 to 45 meetings, on a machine with other work, and each figure is a run's slowest meeting. Every answer was right.
+
+| round trips | the dialer is 0.2.0 | the dialer is new |
+| --- | --- | --- |
+| 1 key beside thieves | 7.96, 8.02, 7.95 | 7.99, 7.88, 8.01 |
+| 25 keys beside thieves | 6.38, 6.26, 6.36 | 6.26, 6.27, 6.37 |
+| 200 keys | 7.02, 7.18, 7.06 | 6.93, 7.19, 6.95 |
+| 200 keys beside thieves | 10.9, 11.1, 11.1 | 11.7, 11.1, 11.1 |
+
+A new listener with an earlier dialer was not timed.
+
+## The bad day at a depot
+
+One run of `ae55698f`, with 500 callers and 100,000 facts, on a machine with other work. All had the 500 revocations after **19.8 s, where the target is 10**, and after 22.5 s with a kill at the peak.
+Four meetings were cut, and none of those callers lacked a revocation. The API's slowest 1% took 1.8 ms, and the depot held 176 MiB.
+It spent 132 ms of CPU for each caller, so its 4 cores alone need 16.5 s. [The next step](../decisions/bad-day.md) is to pack the same facts only once.
