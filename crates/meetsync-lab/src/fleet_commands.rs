@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use meetsync_lab::forecast::{DatagramParameters, Parameters, Totals};
 use meetsync_lab::history::MachineHistory;
-use meetsync_lab::report::{self, LinkCosts, Partition, Report};
+use meetsync_lab::report::{self, Partition, Report};
 use meetsync_lab::run::{Excerpt, Hosts, Options, Part, prepare};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
@@ -178,20 +178,19 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             Timetable::of(&script, machines, speed.into())?.inspect(|timetable| println!("{timetable}"));
         }
         FleetCommand::Simulate { costs, parameters, out } => {
-            let Costs { link_costs, partial_link_costs } = report::read(&costs)?;
-            let forecast = parameters.simulate(&link_costs, &partial_link_costs)?;
+            let forecast = parameters.simulate(report::read(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Datagrams { costs, parameters, out } => {
-            let forecast = parameters.simulate(&link_costs(&costs)?)?;
+            let forecast = parameters.simulate(&report::read(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Calibrate { scenario, report, costs } => {
-            let forecast = Totals::forecast(&Scenario::read(&scenario)?, &link_costs(&costs)?)?;
+            let forecast = Totals::forecast(&Scenario::read(&scenario)?, &report::read(&costs)?)?;
             println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&report::read(&report)?));
         }
         FleetCommand::Prepare { args, machines } => {
@@ -213,17 +212,6 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-#[derive(serde::Deserialize)]
-struct Costs {
-    link_costs: Vec<LinkCosts>,
-    #[serde(default)]
-    partial_link_costs: Vec<LinkCosts>,
-}
-
-fn link_costs(report: &Path) -> Result<Vec<LinkCosts>> {
-    Ok(report::read::<Costs>(report)?.link_costs)
 }
 
 fn play_part(scenario: &Path, options: &Options, start: Option<u64>) -> Result<ExitCode> {

@@ -12,9 +12,8 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::Links;
+use super::Costs;
 use super::revocations::{REVOCATIONS, Reach, Revocations};
-use crate::report::LinkCosts;
 use crate::report::plots::lines;
 use crate::schedule::{Camps, DeviceNumber, HOUR_S, TEAM_SIZE, is_driver};
 use crate::world::Random;
@@ -62,7 +61,7 @@ struct Case {
 }
 
 impl DatagramParameters {
-    pub fn simulate(&self, costs: &[LinkCosts]) -> Result<DatagramForecast> {
+    pub fn simulate(&self, costs: &Costs) -> Result<DatagramForecast> {
         let teams = self.devices / TEAM_SIZE;
         ensure!(teams > 0 && self.stations.iter().all(|&count| count <= teams), "a station needs a team");
         let cases =
@@ -71,7 +70,7 @@ impl DatagramParameters {
         Ok(DatagramForecast(played.collect::<Result<_>>()?))
     }
 
-    fn play(&self, earshot_percent: u8, stations: u32, costs: &[LinkCosts]) -> Result<Case> {
+    fn play(&self, earshot_percent: u8, stations: u32, costs: &Costs) -> Result<Case> {
         let mut camps = Camps::new(self.devices, self.seed);
         let mut revocations = Revocations::new(&camps, DAYS);
         let mut air = Air::new(&camps, earshot_percent, stations, self.seed);
@@ -80,7 +79,7 @@ impl DatagramParameters {
             for contact in camps.contacts(hour * HOUR_S..(hour + 1.0) * HOUR_S, 1.0) {
                 air.play_until(contact.at_s, &camps, &mut revocations);
                 let before = contact.sides.map(|side| revocations.held_by(side));
-                revocations.meet(&contact, Links::Mixed.capacity(&contact, costs)?);
+                revocations.meet(&contact, costs.capacity(contact.link.shape(), contact.seconds, false)?);
                 for (side, before) in contact.sides.into_iter().zip(before) {
                     air.start_timers(side, revocations.held_by(side) & !before, contact.at_s);
                 }
@@ -256,6 +255,7 @@ impl Case {
 #[cfg(test)]
 #[test]
 fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
+    use crate::report::LinkCosts;
     use crate::schedule::LinkKind;
 
     let costs = [LinkKind::Standard, LinkKind::Weak].map(|radio| LinkCosts {
@@ -264,6 +264,7 @@ fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
         ms_per_fact: 1.0,
         median_revoked_ms: Some(100.0),
     });
+    let costs = Costs { link_costs: costs.into(), partial_link_costs: Vec::new() };
     let parameters = DatagramParameters {
         devices: 800,
         earshot: vec![0, 25],
@@ -285,8 +286,9 @@ fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
         rates: Vec::new(),
         links: Vec::new(),
         whole: super::Whole::All,
+        tempo: 1.0,
         seed: 1,
     };
-    let plain = plain.simulate(&costs, &[]).unwrap().reach_among_those_always_on;
+    let plain = plain.simulate(costs).unwrap().reach_among_those_always_on;
     assert_eq!(plain.curve, cases[0].reach_among_those_always_on.curve);
 }

@@ -1,12 +1,20 @@
-//! A fleet as bits: which facts and revocations each device holds. No code of the library runs here.
+//! A fleet as bits and counters, and what a meeting does to them. No code of the library runs here.
 
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 
-use super::keeping::Keeps;
+use super::heads::Heads;
+use super::holdings::Holdings;
+use super::keeping::Regions;
 use crate::link::Shape;
 use crate::report::LinkCosts;
-use crate::schedule::REGIONS;
-use crate::world::Random;
+use crate::world::{DAY_S, Random};
+
+/// Two whole devices that differ by more facts than this compare heads first, as every partial device does.
+const LARGE_BACKLOG: f64 = 4096.0;
+/// The share of the link that history keeps while heads cross.
+const HISTORY_SHARE: f64 = 1.0 / 8.0;
+/// How long an agreement lets a device answer.
+const PERIOD_S: f64 = DAY_S;
 
 /// What a meeting can do, as measured in a real run.
 #[derive(Clone, Copy, Debug)]
@@ -24,76 +32,87 @@ impl Capacity {
     }
 }
 
-/// Each bit stands for a parcel of facts that were made together and travel together.
-pub struct Holdings {
-    facts_per_parcel: f64,
-    /// A row of this many words for each device.
-    width: usize,
-    bits: Vec<u64>,
-    /// One more than the last parcel that was handed out.
-    parcels: usize,
-    random: Random,
-    keeps: Vec<Keeps>,
-    /// A row for each region, with its parcels.
-    regions: Vec<u64>,
+/// The costs of a real run's meetings, on each link.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Costs {
+    pub link_costs: Vec<LinkCosts>,
+    /// Of meetings with a partial device. If the run had none, they are taken to cost what the others do.
+    #[serde(default)]
+    pub partial_link_costs: Vec<LinkCosts>,
 }
 
-impl Holdings {
-    pub fn new(devices: usize, most_parcels: usize, facts_per_parcel: f64) -> Self {
-        let (width, random) = (most_parcels.div_ceil(64).max(1), Random::seed_from_u64(0));
-        let (keeps, regions) = (vec![None; devices], vec![0; REGIONS as usize * width]);
-        Self { facts_per_parcel, width, bits: vec![0; devices * width], parcels: 0, random, keeps, regions }
+impl Costs {
+    pub fn capacity(&self, link: Shape, seconds: f64, is_partial: bool) -> anyhow::Result<Capacity> {
+        let partial = is_partial.then(|| Capacity::of(&self.partial_link_costs, link, seconds)).flatten();
+        partial
+            .or_else(|| Capacity::of(&self.link_costs, link, seconds))
+            .ok_or_else(|| anyhow::anyhow!("the run measured no link of {link}"))
+    }
+}
+
+pub struct Fleet {
+    /// The regions whose subkeys and history each device keeps. All devices keep every team's head.
+    pub keeps: Vec<Regions>,
+    pub heads: Heads,
+    /// Revocations of subkeys.
+    pub revocations: Holdings,
+    /// Enrollments of subkeys, and every roster.
+    pub history: Holdings,
+    /// For each device and region, when a meeting last settled that region's heads.
+    agreed_s: Vec<[f32; Regions::COUNT]>,
+    random: Random,
+}
+
+pub struct Exchange {
+    pub is_finished: bool,
+    /// In both directions together.
+    pub facts: f64,
+}
+
+impl Fleet {
+    /// No device has agreed on anything yet.
+    pub fn new(keeps: Vec<Regions>, heads: Heads, revocations: Holdings, history: Holdings) -> Self {
+        let agreed_s = vec![[f32::NEG_INFINITY; Regions::COUNT]; keeps.len()];
+        Self { keeps, heads, revocations, history, agreed_s, random: Random::seed_from_u64(0) }
     }
 
-    pub fn keeping(self, keeps: Vec<Keeps>) -> Self {
-        Self { keeps, ..self }
-    }
-
-    pub fn place_in_region(&mut self, region: u32, parcel: usize) {
-        self.regions[region as usize * self.width + parcel / 64] |= 1 << (parcel % 64);
-    }
-
-    /// The parcels of one word that `device` keeps.
-    fn kept(&self, device: usize, word: usize) -> u64 {
-        self.keeps[device].map_or(u64::MAX, |region| self.regions[region as usize * self.width + word])
-    }
-
-    pub fn give(&mut self, device: usize, parcel: usize) {
-        self.bits[device * self.width + parcel / 64] |= 1 << (parcel % 64);
-        self.parcels = self.parcels.max(parcel + 1);
-    }
-
-    /// Moves up to `facts`, in both directions together. Returns whether the two are left the same in all that both keep.
-    pub fn meet(&mut self, [a, b]: [usize; 2], facts: f64) -> bool {
-        // Rounded at random, so that large parcels cross at the right rate on average.
-        let mut room = (facts / self.facts_per_parcel + self.random.random::<f64>()) as u32;
-        let words = self.parcels.div_ceil(64).max(1);
-        // A cut meeting favours no facts for their age.
-        let first = self.random.random_range(0..words);
-        for word in (first..words).chain(0..first) {
-            let places = [a * self.width + word, b * self.width + word];
-            let mut differing = self.bits[places[0]] ^ self.bits[places[1]];
-            if differing == 0 {
-                continue;
-            }
-            differing &= self.kept(a, word) & self.kept(b, word);
-            let excess = differing.count_ones().saturating_sub(room);
-            (0..excess).for_each(|_| differing &= differing - 1);
-            room -= differing.count_ones();
-            places.into_iter().for_each(|place| self.bits[place] |= differing);
-            if excess > 0 {
-                return false;
-            }
+    /// The link has time for `room` facts, in both directions together.
+    pub fn meet(&mut self, sides: [usize; 2], room: f64, at_s: f64) -> Exchange {
+        let Self { heads, revocations, history, random, .. } = self;
+        let common = self.keeps[sides[0]].and(self.keeps[sides[1]]);
+        let differing = [&*revocations, &*history].map(|facts| facts.differing(sides, common));
+        let backlog: f64 = differing.iter().sum();
+        let (settled, on_heads) = if common == Regions::ALL && backlog <= LARGE_BACKLOG {
+            // The heads cross among the history. All regions share the link, so a cut meeting settles none.
+            let share = if room > 0.0 { (room / backlog).min(1.0) } else { 0.0 };
+            heads.cross_by_chance(sides, share, random);
+            (if share == 1.0 { Regions::ALL } else { Regions::NONE }, 0.0)
+        } else {
+            heads.cross(sides, room - backlog.min(room * HISTORY_SHARE), random)
+        };
+        let mut left = room - on_heads;
+        for (facts, differing) in [revocations, history].into_iter().zip(differing) {
+            facts.cross(sides, common, if left >= differing { f64::INFINITY } else { left }, random);
+            left = (left - differing).max(0.0);
         }
-        true
+        for (side, region) in itertools::iproduct!(sides, settled.iter()) {
+            self.agreed_s[side][region] = at_s as f32;
+        }
+        Exchange { is_finished: settled == Regions::ALL && on_heads + backlog <= room, facts: room - left }
     }
 
-    /// The facts that exist, and that `device` would keep but lacks.
+    /// Whether the device answers questions about the members of that region's teams.
+    pub fn answers(&self, device: usize, region: usize, at_s: f64) -> bool {
+        at_s - f64::from(self.agreed_s[device][region]) < PERIOD_S
+    }
+
+    /// The facts that exist, and that the device would keep but lacks. Other regions' heads are not counted.
     pub fn backlog(&self, device: usize) -> f64 {
-        let held: u32 =
-            self.bits[device * self.width..][..self.width].iter().map(|word| word.count_ones()).sum();
-        let of_region = |_| (0..self.width).map(|word| self.kept(device, word).count_ones() as usize).sum();
-        (self.keeps[device].map_or(self.parcels, of_region) - held as usize) as f64 * self.facts_per_parcel
+        [&self.revocations, &self.history].iter().map(|facts| facts.backlog(device, self.keeps[device])).sum()
+    }
+
+    pub fn is_whole(&self, device: usize) -> bool {
+        self.keeps[device] == Regions::ALL
     }
 }
 
@@ -101,25 +120,45 @@ impl Holdings {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_meeting_moves_no_more_than_it_has_room_for_and_the_next_goes_on() {
-        let mut holdings = Holdings::new(2, 300, 10.0);
-        (0..300).for_each(|parcel| holdings.give(parcel % 2, parcel));
-        assert!(!holdings.meet([0, 1], 1000.0));
-        assert_eq!(holdings.backlog(0) + holdings.backlog(1), 2000.0);
-        assert!(holdings.meet([1, 0], 2000.0));
-        assert_eq!(holdings.backlog(0) + holdings.backlog(1), 0.0);
+    /// Each region has one team. Device 0 holds every team's head, and so many facts of region 0.
+    fn ahead_by(facts: usize, keeps: [Regions; 2]) -> Fleet {
+        let mut heads = Heads::new(2, 1, 1.0);
+        (0..Regions::COUNT).for_each(|region| heads.give(0, heads.team(region, 0), 1));
+        let mut history = Holdings::new(2, std::iter::repeat_n(0, facts), 1.0);
+        for _ in 0..facts {
+            let parcel = history.add(0);
+            history.give(0, parcel);
+        }
+        Fleet::new(keeps.into(), heads, Holdings::new(2, [], 1.0), history)
+    }
+
+    fn regions_answered(fleet: &Fleet, at_s: f64) -> usize {
+        (0..Regions::COUNT).filter(|&region| fleet.answers(1, region, at_s)).count()
     }
 
     #[test]
-    fn a_partial_device_carries_only_its_own_region() {
-        let mut holdings = Holdings::new(3, 10, 1.0).keeping(vec![None, Some(1), None]);
-        for parcel in 0..10 {
-            holdings.give(0, parcel);
-            holdings.place_in_region(u32::from(parcel < 3), parcel);
-        }
-        assert_eq!([1, 2].map(|device| holdings.backlog(device)), [3.0, 10.0]);
-        assert!(holdings.meet([0, 1], 100.0) && holdings.meet([1, 2], 100.0));
-        assert_eq!([1, 2].map(|device| holdings.backlog(device)), [0.0, 7.0]);
+    fn heads_cross_ahead_of_a_large_backlog_and_give_answers_for_a_period() {
+        let mut fleet = ahead_by(10_000, [Regions::ALL; 2]);
+        let exchange = fleet.meet([0, 1], 1000.0, 0.0);
+        assert!(!exchange.is_finished && exchange.facts == 1000.0);
+        assert_eq!(fleet.backlog(1), 9030.0);
+        assert_eq!([0.0, PERIOD_S].map(|at_s| regions_answered(&fleet, at_s)), [Regions::COUNT, 0]);
+    }
+
+    #[test]
+    fn a_cut_meeting_beside_a_small_backlog_gives_no_answers() {
+        let mut fleet = ahead_by(2000, [Regions::ALL; 2]);
+        assert!(!fleet.meet([0, 1], 1000.0, 0.0).is_finished);
+        assert_eq!(regions_answered(&fleet, 0.0), 0);
+        assert!(fleet.meet([0, 1], 1000.0, 0.0).is_finished);
+        assert_eq!(regions_answered(&fleet, 0.0), Regions::COUNT);
+    }
+
+    #[test]
+    fn a_partial_device_takes_only_the_heads_of_other_regions() {
+        let mut fleet = ahead_by(10_000, [Regions::ALL, Regions::from_iter([1])]);
+        let exchange = fleet.meet([0, 1], 1000.0, 0.0);
+        assert!(exchange.is_finished && exchange.facts.round() == 30.0);
+        assert_eq!(regions_answered(&fleet, 0.0), Regions::COUNT);
     }
 }

@@ -6,7 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
 
-use super::{Contact, DeviceNumber, HOUR_S, LinkKind, TEAM_SIZE};
+use super::{Contact, DeviceNumber, HOUR_S, LinkKind, TEAM_SIZE, region_of};
 use crate::world::{DAY_S, Random};
 
 /// 150,000 an hour among 40,000 devices.
@@ -152,4 +152,10 @@ impl Camps {
 
 pub fn is_driver(device: DeviceNumber) -> bool {
     device % DEVICES_PER_DRIVER == DEVICES_PER_DRIVER - 1
+}
+
+/// The regions of the teams that live in a device's camp, or in the camp that a driver comes from.
+pub fn regions_of_home_camp(device: DeviceNumber) -> impl Iterator<Item = u32> {
+    let first = device - device % CAMP_SIZE;
+    (first..first + CAMP_SIZE).step_by(TEAM_SIZE as usize).map(region_of)
 }

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use crate::link::Shape;
 use crate::world::Random;
-pub use camps::{Camps, is_driver};
+pub use camps::{Camps, is_driver, regions_of_home_camp};
 pub use story::Story;
 pub use trace::read_trace;
 

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::{Random, Team};
 use crate::catalog::{Catalog, EnrollmentTerms, Entry, FactRef, ListRef, Revoking, Says};
 
-const ZIPF_EXPONENT: f64 = 0.6;
+pub const ZIPF_EXPONENT: f64 = 0.6;
 
 pub struct Filler {
     teams: Vec<Activity>,

@@ -13,7 +13,7 @@ use crate::catalog::{
     CHARTER, Catalog, EnrollmentTerms, Entry, FactRef, KeyRef, ListRef, MAX_FACTS, Says, ScopeRef,
 };
 
-pub use filler::{Filler, revoke};
+pub use filler::{Filler, ZIPF_EXPONENT, revoke};
 pub use flood::{FloodShape, Junk, flood};
 
 /// Portable, so that a seed means the same on every machine.
