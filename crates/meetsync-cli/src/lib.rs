@@ -10,6 +10,7 @@
 //! | [`keys`] | key files, passphrases and ssh-agent |
 //! | [`kiss`] | the frames in which a packet radio's modem takes datagrams |
 //! | [`labels`] | showing, comparing and searching labels safely |
+//! | [`timing`] | where a meeting's time went, if the daemon is asked to say |
 //!
 //! The daemon and the commands are in `src/program`.
 
@@ -23,6 +24,7 @@ pub mod folder;
 pub mod keys;
 pub mod kiss;
 pub mod text;
+pub mod timing;
 
 pub use address::{Address, AddressError, USUAL_PORT};
 pub use callsign::Callsign;

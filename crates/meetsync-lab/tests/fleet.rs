@@ -111,6 +111,15 @@ fn a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody() {
     assert!(
         report.load.answering_when_due.hits > 0 && report.floods.iter().any(|flood| flood.junk_facts > 0)
     );
+    let is_filled = |name: &str| {
+        let mut rows = report.time.0.iter().flat_map(|section| &section.rows);
+        rows.any(|(row, values)| row.contains(name) && values.iter().any(|value| *value > Some(0.0)))
+    };
+    for name in
+        ["threads: verifying", "threads: on disk", "machines set up", "machines that rejoined", "busy"]
+    {
+        assert!(is_filled(name), "{name} is empty in\n{}", report.time);
+    }
     let spreading = report.spreading;
     assert!(spreading.on_time.of < spreading.on_time_by_schedule_alone.of);
     assert!(spreading.on_time_by_schedule_alone.hits < spreading.on_time_by_schedule_alone.of);

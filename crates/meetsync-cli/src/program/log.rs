@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::prelude::*;
 
 /// Some thousands of lines. Further ones are dropped, and counted.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
@@ -41,14 +42,14 @@ pub fn start_for_daemon(level: Option<LevelFilter>) {
 }
 
 fn start(level: LevelFilter, writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
-    tracing_subscriber::fmt()
-        .with_max_level(level)
+    let log = tracing_subscriber::fmt::layer()
         .with_writer(writer)
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         // Otherwise a closed stderr would make the logger panic.
         .log_internal_errors(false)
-        .init();
+        .with_filter(level);
+    tracing_subscriber::registry().with(log).with(crate::stopwatch::layer()).init();
 }
 
 /// Gives the queued lines a moment to be written.

@@ -11,6 +11,7 @@ mod log;
 mod output;
 mod picture;
 mod qr;
+mod stopwatch;
 mod table;
 
 use std::process::ExitCode;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+use super::{MachineTime, Record};
 use crate::timetable::{Playback, WallMs};
 
 /// Holds [`Record`]s.
@@ -43,6 +43,11 @@ pub enum MachineEvent {
         /// Set if its nodes have a slow flash.
         #[serde(default)]
         fsync_ms: Option<u16>,
+    },
+    /// Its nodes are up, so long after the lab started. They were set up just now, or else taken up again.
+    Started {
+        after_ms: WallMs,
+        is_set_up: bool,
     },
     Sample(Sample),
     /// Of the nodes that a sample asked about their own team, by reason.
@@ -102,6 +107,8 @@ pub struct Sample {
     pub devices_cpu_ms: u64,
     pub lab_cpu_ms: u64,
     pub machine_busy_percent: u8,
+    #[serde(default)]
+    pub machine: MachineTime,
     /// Memory that is the process's own, as opposed to the page cache that all share.
     pub devices_kib: u64,
     pub largest_device_kib: u64,

@@ -1,6 +1,7 @@
 //! What happened, as seen from outside the nodes. A report is made from this alone.
 
 mod files;
+mod phases;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,7 @@ pub use files::{
     DiskUse, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineEvent, MachineHistory, Refusals, RunId,
     SAMPLE_EVERY, Sample, read,
 };
+pub use phases::{MachineTime, RevocationPhases, Tenths, ThreadTime};
 
 /// The new keys and signatures of an average fact, which nothing can compress.
 const FLOOR_BYTES_PER_FACT: u64 = 122;
@@ -145,6 +147,11 @@ pub struct MeetingRecord {
     pub revoked_ms: Option<f64>,
     /// What the link had carried by then, in both directions.
     pub revoked_after_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked_phases: Option<RevocationPhases>,
+    /// The mean of the sides that told it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub spent: Option<ThreadTime>,
     pub synced_ms: Option<f64>,
     /// For each flooder of whose live junk the two held different parts, how many of its facts crossed.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -177,6 +184,8 @@ impl MeetingRecord {
             carried: 0,
             revoked_ms: None,
             revoked_after_bytes: None,
+            revoked_phases: None,
+            spent: None,
             synced_ms: None,
             floods: BTreeMap::new(),
             overlapped: false,

@@ -6,6 +6,7 @@ use meetsync::fact::Role;
 use serde::{Deserialize, Serialize};
 
 use super::agreement::{CatchUp, WitnessMeeting};
+use super::phases::SideTiming;
 use crate::catalog::{Catalog, FactSet, KeyRef, Standing};
 use crate::history::{MeetingRecord, ms};
 use crate::link::{Call, Traffic};
@@ -22,7 +23,7 @@ pub struct Side {
     pending: FactSet,
     pub(super) after: FactSet,
     #[serde(skip, default = "Instant::now")]
-    began: Instant,
+    pub(super) began: Instant,
     /// What was new to it, and how long after `began` the lab heard so.
     arrivals: Vec<(Duration, FactSet)>,
     /// Revocations that its feed showed, but that it did not act on.
@@ -31,6 +32,8 @@ pub struct Side {
     pub was_alone: bool,
     /// Whether its feed could be read to the end. If not, it may hold more than `after`.
     pub was_read: bool,
+    /// What its process says of its own time, which decides nothing.
+    pub timing: Option<SideTiming>,
 }
 
 impl Side {
@@ -46,6 +49,7 @@ impl Side {
             not_in_force: FactSet::new(),
             was_alone: true,
             was_read: false,
+            timing: None,
         }
     }
 
@@ -155,6 +159,8 @@ impl<'a> Observation<'a> {
             carried: count,
             revoked_ms: revoked.map(ms),
             revoked_after_bytes: revoked.map(|time| traffic.bytes_by(time)),
+            revoked_phases: revoked.and_then(|_| self.revocation_phases(meeting.link)),
+            spent: self.spent(),
             synced_ms: self.synced_ms(&differing),
             floods: floods.map(crossed_of).collect(),
             overlapped: !(a.was_alone && b.was_alone),
@@ -224,7 +230,11 @@ impl<'a> Observation<'a> {
     }
 
     /// For each key that `taker` trusted and `giver` held revoked: when that came into force, if it did.
-    fn carried<'b>(&'b self, giver: &'b Side, taker: &'b Side) -> impl Iterator<Item = Option<Instant>> {
+    pub(super) fn carried<'b>(
+        &'b self,
+        giver: &'b Side,
+        taker: &'b Side,
+    ) -> impl Iterator<Item = Option<Instant>> {
         let (script, catalog) = (self.script, &self.script.catalog);
         let arrival_of_revocation = move |key| {
             let is_in = |new: &FactSet| {
@@ -287,8 +297,13 @@ impl<'a> Observation<'a> {
     }
 
     fn traffic(&self) -> &Traffic {
-        static NONE: Traffic =
-            Traffic { bytes: [0; 2], lasted: Duration::ZERO, was_cut: false, progress: Vec::new() };
+        static NONE: Traffic = Traffic {
+            bytes: [0; 2],
+            lasted: Duration::ZERO,
+            was_cut: false,
+            progress: Vec::new(),
+            first_words: [None; 2],
+        };
         self.call.link.as_ref().map_or(&NONE, |(_, traffic)| traffic)
     }
 

@@ -2,9 +2,11 @@
 
 mod agreement;
 mod meeting;
+mod phases;
 mod promises;
 #[cfg(test)]
 mod tests;
 
 pub use agreement::{CatchUp, Evidence, NodeView, Subject, WitnessMeeting};
 pub use meeting::{Observation, Side};
+pub use phases::SideTiming;

@@ -73,6 +73,7 @@ pub struct Connection {
     /// The dialer's end, then the other's.
     ends: [TcpStream; 2],
     radio: BufferedRadio,
+    first_words: [Option<Duration>; 2],
 }
 
 /// What a link carried.
@@ -85,6 +86,8 @@ pub struct Traffic {
     pub was_cut: bool,
     /// Times since link-up, each with the bytes that had crossed by then.
     pub progress: Vec<(Duration, u64)>,
+    /// When the link first had bytes from the dialer, and from the other side.
+    pub first_words: [Option<Duration>; 2],
 }
 
 impl Traffic {
@@ -123,7 +126,7 @@ impl Link {
             end.set_nodelay(true)?;
             end.set_nonblocking(true)?;
         }
-        Ok(Connection { up, ends, radio: BufferedRadio::new(self.shape, up) })
+        Ok(Connection { up, ends, radio: BufferedRadio::new(self.shape, up), first_words: [None; 2] })
     }
 }
 
@@ -162,6 +165,7 @@ impl Connection {
                     lasted: now - self.up,
                     was_cut: !has_hung_up,
                     progress,
+                    first_words: self.first_words,
                 };
                 self.wind_down(awake, &mut buffer);
                 return Ok(traffic);
@@ -175,7 +179,10 @@ impl Connection {
     fn collect(&mut self, from: usize, buffer: &mut [u8], now: Instant) {
         while let room @ 1.. = self.radio.room(from).min(buffer.len()) {
             match self.ends[from].read(&mut buffer[..room]) {
-                Ok(read @ 1..) => self.radio.send(from, &buffer[..read], now),
+                Ok(read @ 1..) => {
+                    self.first_words[from].get_or_insert(now - self.up);
+                    self.radio.send(from, &buffer[..read], now)
+                }
                 Err(error) if is_transient(&error) => return,
                 Ok(0) | Err(_) => self.radio.hang_up(from, now),
             }

@@ -2,17 +2,18 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use meetsync_admin::Audit;
 use meetsync_cli::api::Ready;
+use meetsync_cli::timing::{self, MeetingTiming};
 use meetsync_cli::{Client, DeviceFolder, FolderError};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -43,6 +44,7 @@ impl Daemon {
         // An earlier run may have left one. A node that is taken up again keeps its own.
         if !folder.path().exists() {
             std::fs::remove_file(&log).ok();
+            std::fs::remove_file(log.with_extension("timing")).ok();
         }
         Self { program: sandbox.program.clone().into(), sandbox, folder, log, process: Mutex::new(None) }
     }
@@ -61,6 +63,7 @@ impl Daemon {
     /// Returns once the process is ready or has died. [`Self::address`] tells which.
     pub fn start(&self) -> Result<()> {
         let mut command = self.command("serve")?;
+        command.env(timing::VARIABLE, self.timing_file());
         let mut process = self.process.lock();
         let mut child = command.stdout(Stdio::piped()).spawn().context("cannot start `meetsync`")?;
         let output = child.stdout.take().context("`meetsync` has no standard output")?;
@@ -139,6 +142,23 @@ impl Daemon {
 
     pub fn client(&self) -> Client {
         Client::new(self.folder.path()).with_timeout(TIMEOUT)
+    }
+
+    /// Of the first meeting that has ended among those that began at `since` or later. An earlier release has none.
+    pub fn timing_since(&self, since: SystemTime) -> Option<MeetingTiming> {
+        /// More than the lines of the meetings that can overlap.
+        const TAIL_BYTES: u64 = 32 << 10;
+        let since = since.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64;
+        let mut file = File::open(self.timing_file()).ok()?;
+        file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(TAIL_BYTES))).ok()?;
+        let text = std::io::read_to_string(file).ok()?;
+        let latest =
+            text.lines().rev().take(4).filter_map(|line| serde_json::from_str::<MeetingTiming>(line).ok());
+        latest.filter(|timing| timing.began >= since).min_by_key(|timing| timing.began)
+    }
+
+    fn timing_file(&self) -> PathBuf {
+        self.log.with_extension("timing")
     }
 
     /// Returns once flushing and compaction are done.

@@ -46,10 +46,7 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
     add("with an earlier release", &|step, _| merged.has_earlier_release(step));
     add("with a partial device", &|step, _| merged.has(step, |kind| kind.keeps_only().is_some()));
     add("with a new device", &|step, _| merged.has(step, |kind| kind == Kind::New));
-    add("on a phone's flash", &|step, _| {
-        let nodes = merged.script.steps[step].nodes();
-        nodes.into_iter().any(|node| merged.machines[merged.machine_of(node)].has_slow_flash)
-    });
+    add("on a phone's flash", &|step, _| is_on_flash(merged, step));
     for (least, next) in SIZES.into_iter().chain([u64::MAX]).tuple_windows() {
         let name = match next {
             1 => "0 differing facts".into(),
@@ -59,6 +56,11 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
         add(&name, &|_, m| (least..next).contains(&m.differing));
     }
     groups
+}
+
+pub fn is_on_flash(merged: &Merged, step: usize) -> bool {
+    let nodes = merged.script.steps[step].nodes();
+    nodes.into_iter().any(|node| merged.machines[merged.machine_of(node)].fsync_ms.is_some())
 }
 
 /// Whether the machine of either side was busy in the sample that covers a meeting's link-up.

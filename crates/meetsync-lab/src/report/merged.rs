@@ -58,10 +58,13 @@ pub struct MachineLife {
     /// When it was playing: more than one span if it died and rejoined, and none if it left no history.
     pub up: Vec<Range<WallMs>>,
     pub samples: Vec<Sample>,
-    pub has_slow_flash: bool,
+    pub fsync_ms: Option<u16>,
     pub disks: Vec<DiskUse>,
     /// For each upgrade, whether the machine died during it.
     pub upgrades: Vec<bool>,
+    pub set_up_ms: Option<WallMs>,
+    /// How long the lab took to bring its nodes back, for each rejoin.
+    pub rejoins_ms: Vec<WallMs>,
 }
 
 pub struct Merged<'a> {
@@ -129,7 +132,7 @@ impl<'a> Merged<'a> {
         for event in events {
             match (event, life.up.last_mut()) {
                 (MachineEvent::Joined { machine, at, fsync_ms, .. }, _) => {
-                    life.has_slow_flash = fsync_ms.is_some();
+                    life.fsync_ms = fsync_ms;
                     number = Some(machine);
                     life.up.push(at..at);
                 }
@@ -145,6 +148,8 @@ impl<'a> Merged<'a> {
                     }
                 }
                 (MachineEvent::Upgrade { interrupted, .. }, _) => life.upgrades.push(interrupted),
+                (MachineEvent::Started { after_ms, is_set_up: true }, _) => life.set_up_ms = Some(after_ms),
+                (MachineEvent::Started { after_ms, .. }, Some(_)) => life.rejoins_ms.push(after_ms),
                 (MachineEvent::Disks(disks), _) => life.disks = disks,
                 (MachineEvent::Finished, Some(up)) => up.end = WallMs::MAX,
                 _ => {}

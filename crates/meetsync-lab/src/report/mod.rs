@@ -13,6 +13,7 @@ mod slowest;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod time;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -39,6 +40,7 @@ pub use merged::Partition;
 use merged::{Loss, Merged};
 use slowest::Slowest;
 use spread::Spreading;
+use time::TimeTable;
 
 /// Of the (device, revocation) pairs that the ideal reaches, the share that must be no later than it.
 const ON_TIME_TARGET: f64 = 0.999;
@@ -93,6 +95,9 @@ pub struct Report {
     /// For each flooder and node, the most of its junk from peers that the node held at once. The largest first.
     pub flood_bytes: Vec<FloodBytes>,
     pub load: Load,
+    /// Where the time went.
+    #[serde(default)]
+    pub time: TimeTable,
     #[serde(skip)]
     pictures: Pictures,
 }
@@ -172,6 +177,7 @@ impl Report {
             .unique_by(|taken| (&taken.flooder, &taken.node))
             .cloned()
             .collect_vec();
+        let spreading = Spreading::of(&merged);
         Ok(Self {
             scenario: scenario.header.name.clone(),
             seed: scenario.header.seed,
@@ -210,7 +216,8 @@ impl Report {
             partial_link_costs: costs(true),
             groups: groups::groups(&merged),
             slowest_revocations: Slowest::of(&merged),
-            spreading: Spreading::of(&merged),
+            time: TimeTable::of(&merged, &spreading),
+            spreading,
             floods: FloodCost::all(&merged, &flood_bytes),
             flood_bytes,
             load: Load::of(&merged),
@@ -348,6 +355,7 @@ impl Report {
             add(&"the fleet", self.fleet_rows());
             add(&"refusals to answer for one's own team", self.load.refusal_rows());
         }
+        lines.extend(self.max_rate.map(|_| self.time.to_string()));
         let violations = self.violations.iter().take(VIOLATIONS_IN_SUMMARY);
         lines.extend(violations.map(|Violation { line, what }| format!("line {line}: {what}")));
         let targets = self.targets().into_iter();

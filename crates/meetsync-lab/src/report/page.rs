@@ -16,6 +16,7 @@ p { margin: .3em 0; color: #57606a }
 table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-numeric: tabular-nums }
 th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
 .grid { margin-top: 1.2em } .grid th { width: auto } .grid :is(th, td) { padding-right: 1em } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
+pre { overflow-x: auto; font-size: .8em }
 svg { max-width: 100%; height: auto }
 .lead { font-size: 1.1em }
 .story { list-style: none; padding: 0; margin: 1.5em 0 2.5em; counter-reset: step }
@@ -207,6 +208,7 @@ fn load(report: &Report) -> Result<Markup> {
             "The facts that exist somewhere and that the average device lacks, floods aside.",
             plots::over_time(load, "facts", &[("", |moment| Some(moment.backlog))])?.as_deref(),
         ))
+        @if report.max_rate.is_some() { h2 { "Where the time went" } pre { (report.time) } }
         h2 { "Memory, processor and disk" }
         (table(&load.rows()))
         (figure("", "A device's own memory, on average.", plots::over_time(load, "MiB", &[("", |moment| Some(moment.device_mib))])?.as_deref()))

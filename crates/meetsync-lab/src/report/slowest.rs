@@ -3,10 +3,11 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::groups::is_busy;
+use super::groups::{is_busy, is_on_flash};
 use super::merged::Merged;
 use super::{Rows, median, rounded};
 use crate::history::MeetingRecord;
+use crate::script::Kind;
 
 /// The meetings that carried a revocation over a shaped link. A miss is among the slowest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +24,13 @@ pub struct Trait {
 }
 
 type Carrier<'a> = (usize, &'a MeetingRecord);
+
+fn is_after_rejoin(merged: &Merged, step: usize) -> bool {
+    let (now, nodes) = (merged.during(step).start, merged.script.steps[step].nodes());
+    let mut rejoins =
+        nodes.into_iter().flat_map(|node| merged.machines[merged.machine_of(node)].up.iter().skip(1));
+    rejoins.any(|up| (up.start..up.start + 60_000).contains(&now))
+}
 
 impl Slowest {
     pub fn of(merged: &Merged) -> Self {
@@ -57,6 +65,14 @@ impl Slowest {
         add_share("% beside a flood", &|(_, m)| !m.floods.is_empty());
         add_share("% on a busy machine", &|&(step, _)| is_busy(merged, step));
         add_share("% beside another meeting", &|(_, m)| m.overlapped);
+        add_share("% with over 3 keys", &|(_, m)| m.carried > 3);
+        add_share("% with an earlier release", &|&(step, _)| merged.has_earlier_release(step));
+        add_share("% with a partial device", &|&(step, _)| {
+            merged.has(step, |kind| kind.keeps_only().is_some())
+        });
+        add_share("% with a new device", &|&(step, _)| merged.has(step, |kind| kind == Kind::New));
+        add_share("% on a phone's flash", &|&(step, _)| is_on_flash(merged, step));
+        add_share("% within a minute of a rejoin", &|&(step, _)| is_after_rejoin(merged, step));
         for link in all.iter().map(|(_, m)| m.link).unique_by(ToString::to_string) {
             add_share(&format!("% at {link}"), &|(_, m)| m.link == link);
         }

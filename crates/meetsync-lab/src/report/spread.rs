@@ -66,6 +66,12 @@ pub struct Revocation {
     pub reached_in_ideal: u64,
     /// Until half of all honest devices had it, in the run and in the ideal.
     pub seconds_to_half: [Option<f64>; 2],
+    /// Until half, 90% and all of those had it that the ideal reaches, in the run and in the ideal.
+    #[serde(default)]
+    pub seconds_to_shares: [[Option<f64>; 3]; 2],
+    /// Of the last tenth of those devices, how many had it no later than the ideal. They only waited for a meeting.
+    #[serde(default)]
+    pub last_tenth_on_time: Ratio,
     /// Seconds of the schedule since it was signed, and the percentage of honest devices that had it by then: in the
     /// run, in the ideal, and in the ideal had nothing failed. Only the points at which one of those changes.
     pub curve: Vec<(f64, [f64; 3])>,
@@ -315,7 +321,18 @@ impl<'a> Tracer<'a> {
             let seconds = signed + (end - signed) * f64::from(point) / f64::from(POINTS);
             (rounded(seconds - signed), [&run, &ideal, &unfailing].map(|times| percent_by(times, seconds)))
         };
+        let due = reached(&ideals[0]).map(|(device, step)| {
+            let own_step = self.learnt.get(&(device, fact)).and_then(|&at| self.step_at(device, at));
+            let at = own_step.map_or(f64::INFINITY, |step| merged.step_s(step));
+            (at, self.miss(device, fact, step).is_none())
+        });
+        let (due, were_on_time): (Vec<_>, Vec<_>) = due.sorted_by(|a, b| a.0.total_cmp(&b.0)).unzip();
+        let to_shares = |times: &Vec<f64>| {
+            super::time::shares(times).map(|at| at.filter(|at| at.is_finite()).map(|at| rounded(at - signed)))
+        };
         Revocation {
+            seconds_to_shares: [&due, &ideal].map(to_shares),
+            last_tenth_on_time: were_on_time[due.len() * 9 / 10..].iter().copied().collect(),
             line: merged.script.revocations[&fact],
             key: merged.script.catalog[fact]
                 .revoked_key()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -18,7 +18,7 @@ use super::node::Node;
 use super::remote::RemoteLab;
 use crate::catalog::{FactSet, KeyRef, Standing};
 use crate::history::MeetingRecord;
-use crate::judge::{CatchUp, Observation, Side, WitnessMeeting};
+use crate::judge::{CatchUp, Observation, Side, SideTiming, WitnessMeeting};
 use crate::link::{Call, dial};
 use crate::script::Meeting;
 
@@ -128,6 +128,7 @@ impl Node<'_> {
         let alone_at = (state.open_meetings.len() == 1).then_some(state.deliveries);
         let (disk, cursor) = (&state.disk, state.disk.cursor);
         let mut side = Side::new(self.key, disk.catch_up, disk.held.clone(), disk.owed.clone());
+        let began = SystemTime::now();
         drop(state);
 
         let ((sender, news), is_over) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
@@ -151,6 +152,8 @@ impl Node<'_> {
         side.gain(Instant::now(), state.disk.held.clone());
         side.not_in_force = state.disk.not_in_force.clone();
         side.was_alone = alone_at == Some(state.deliveries);
+        drop(state);
+        side.timing = self.daemon.timing_since(began).map(|timing| SideTiming { began, timing });
         (side, result)
     }
 }

@@ -32,13 +32,16 @@ mod usage;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use meetsync::STORE_FORMAT;
 use meetsync_cli::Config;
 
-use crate::history::{self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineHistory, Record, RunId};
+use crate::history::{
+    self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineEvent, MachineHistory, Record, RunId,
+};
 use crate::processes::{Program, Sandbox};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -111,6 +114,7 @@ pub struct Part<'a> {
     sandbox: Arc<Sandbox>,
     /// Keeps the nodes' folders and the signed facts, if the machine is to rejoin after a crash.
     kept_in: Option<PathBuf>,
+    began: Instant,
 }
 
 impl<'a> Part<'a> {
@@ -137,6 +141,7 @@ impl<'a> Part<'a> {
         kept_in: Option<PathBuf>,
     ) -> Result<Self> {
         let Options { out, speed, hosts, program, cache, .. } = options;
+        let began = Instant::now();
         // A mistake in the scenario should show before the minutes that a new world takes.
         let config = scenario.header.config(speed.factor)?;
         let mut script = Script::outline(scenario, speed.of_steps())?;
@@ -165,6 +170,7 @@ impl<'a> Part<'a> {
             timetable,
             sandbox,
             kept_in,
+            began,
         })
     }
 
@@ -208,6 +214,7 @@ impl<'a> Part<'a> {
             start,
         };
         let machine = Machine::new(script, self.options, nodes, run, observer)?;
+        let is_set_up = past.is_none();
         if let Some(past) = past {
             // Before any start, since a process that is being spawned would share a lock that is being tried.
             machine.nodes.values().try_for_each(|node| node.daemon.wait_for_folder())?;
@@ -225,6 +232,8 @@ impl<'a> Part<'a> {
         } else {
             self.provision(&machine.nodes.values().collect_vec(), &Shares::new())?;
         }
+        let after_ms = self.began.elapsed().as_millis() as _;
+        machine.events.add(&MachineEvent::Started { after_ms, is_set_up })?;
         Ok(machine)
     }
 }

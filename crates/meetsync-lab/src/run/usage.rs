@@ -9,8 +9,8 @@ use anyhow::Result;
 
 use super::machine::Machine;
 use super::node::Glance;
-use crate::history::{MachineEvent, SAMPLE_EVERY, Sample};
-use system::{cpu_ms, machine_ticks, own_kib};
+use crate::history::{MachineEvent, MachineTime, SAMPLE_EVERY, Sample};
+use system::{cpu_ms, machine_time, own_kib};
 
 impl Machine<'_> {
     /// Samples from the run's start until `play` returns. The samples also show until when a machine was up.
@@ -59,8 +59,7 @@ impl Machine<'_> {
 #[derive(Default)]
 struct Meter {
     cpu_ms: HashMap<u32, u64>,
-    /// The machine's idle and total ticks.
-    ticks: (u64, u64),
+    machine: MachineTime,
 }
 
 impl Meter {
@@ -74,10 +73,10 @@ impl Meter {
             sample.devices_kib += kib;
             sample.largest_device_kib = sample.largest_device_kib.max(kib);
         }
-        let before = std::mem::replace(&mut self.ticks, machine_ticks().unwrap_or_default());
-        let (idle, total) = (self.ticks.0.saturating_sub(before.0), self.ticks.1.saturating_sub(before.1));
+        let before = std::mem::replace(&mut self.machine, machine_time().unwrap_or_default());
+        sample.machine = self.machine.zip(before, u64::saturating_sub);
         sample.machine_busy_percent =
-            (100 * total.saturating_sub(idle)).checked_div(total).unwrap_or(0) as u8;
+            (100 * sample.machine.busy()).checked_div(sample.machine.total()).unwrap_or(0) as u8;
         sample
     }
 
@@ -92,6 +91,8 @@ mod system {
     use procfs::process::Process;
     use procfs::{CpuTime, CurrentSI, KernelStats};
 
+    use super::MachineTime;
+
     pub fn cpu_ms(pid: u32) -> Option<u64> {
         let stat = Process::new(pid as i32).ok()?.stat().ok()?;
         Some((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second())
@@ -101,16 +102,21 @@ mod system {
         Process::new(pid as i32).ok()?.status().ok()?.rssanon
     }
 
-    /// Of the cores that the lab may use. Waiting for the disk counts as idle.
-    pub fn machine_ticks() -> Option<(u64, u64)> {
+    /// Since the boot, of the cores that the lab may use.
+    pub fn machine_time() -> Option<MachineTime> {
         let allowed = rustix::thread::sched_getaffinity(None).ok()?;
         let cores = KernelStats::current().ok()?.cpu_time.into_iter().enumerate();
-        let ticks = cores.filter(|(core, _)| allowed.is_set(*core)).map(|(_, time)| {
+        let mut ticks = MachineTime::default();
+        for (_, time) in cores.filter(|(core, _)| allowed.is_set(*core)) {
             let CpuTime { user, nice, system, idle, iowait, irq, softirq, steal, .. } = time;
-            let idle = idle + iowait.unwrap_or(0);
-            (idle, idle + user + nice + system + [irq, softirq, steal].iter().flatten().sum::<u64>())
-        });
-        ticks.reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
+            ticks.user += user + nice;
+            ticks.kernel += system;
+            ticks.interrupts += irq.unwrap_or(0) + softirq.unwrap_or(0);
+            ticks.stolen += steal.unwrap_or(0);
+            ticks.disk += iowait.unwrap_or(0);
+            ticks.idle += idle;
+        }
+        Some(ticks.zip(ticks, |ticks, _| ticks * 1000 / procfs::ticks_per_second()))
     }
 }
 
@@ -124,7 +130,7 @@ mod system {
         None
     }
 
-    pub fn machine_ticks() -> Option<(u64, u64)> {
+    pub fn machine_time() -> Option<super::MachineTime> {
         None
     }
 }
@@ -134,5 +140,5 @@ mod system {
 fn this_process_and_machine_can_be_read() {
     let pid = std::process::id();
     assert!(cpu_ms(pid).is_some() && own_kib(pid) > Some(0));
-    assert!(machine_ticks().is_some_and(|(idle, total)| idle < total));
+    assert!(machine_time().is_some_and(|time| time.busy() > 0));
 }

@@ -56,6 +56,7 @@ pub(crate) type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
 /// Runs each of `jobs` on a thread of its own while this one runs `main`. Without threads they follow it, in order.
 pub(crate) fn beside<T>(may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
+    let _phase = super::phase::phase!("disk");
     let (threads, jobs) = (if may_spawn { jobs.len() } else { 0 }, Mutex::new(jobs.into_iter()));
     let work_off = || std::iter::from_fn(|| jobs.lock().next()).for_each(|job| job());
     // On busy cores a new thread starts milliseconds late. Its sync would then miss the flush that the others share.

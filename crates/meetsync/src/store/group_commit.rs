@@ -16,6 +16,7 @@ use super::error::{Result, StoreError, damaged};
 use super::log::{LogChecksum, Position, Record};
 use super::view::View;
 use crate::fact::Fact;
+use crate::platform::phase::{is_timed, phase};
 use crate::platform::right_of_way::{self, RightOfWay};
 
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
@@ -70,6 +71,7 @@ impl Commits {
 
     /// Lets as many revocations go first as wait when its turn comes, and no more, so that a stream keeps nobody out.
     fn lock_after_revocations(&self) -> CommitLock<'_> {
+        let _phase = phase!("lock");
         let claims = usize::from(right_of_way::has_claim());
         self.waiting_with_claim.fetch_add(claims, Ordering::Relaxed);
         let mut lock = self.lock.lock();
@@ -96,6 +98,7 @@ impl Commits {
     pub fn wait_until_visible(&self) {
         let mut groups = self.groups.lock();
         let Some(last) = groups.back().map(|group| group.outcome.clone()) else { return };
+        let _phase = phase!("lock");
         self.changed.wait_while(&mut groups, |groups| groups.iter().any(|group| group.is(&last)));
     }
 
@@ -111,6 +114,7 @@ impl Commits {
     }
 
     pub fn wait_for(&self, outcome: &Outcome) -> Result<()> {
+        let _phase = phase!("lock");
         self.changed.wait_while(&mut self.groups.lock(), |_| outcome.get().is_none());
         outcome.wait().clone()
     }
@@ -165,6 +169,7 @@ impl Store {
                 let (view, start, bytes) = (view.clone(), *start, std::mem::replace(bytes, checksum));
                 break Commit { store: self, view, start, bytes, lock, outcome, result: None };
             }
+            let _phase = phase!("lock");
             self.commits.changed.wait(&mut groups);
         };
         drop(groups);
@@ -237,6 +242,9 @@ impl Commit<'_> {
         // Freeing a view takes time, so these outlive the locks.
         let _old = (std::mem::replace(&mut *self.store.current.write(), view), groups.pop_front());
         drop(groups);
+        if is_timed() && self.facts().any(|fact| fact.revoked_key().is_some()) {
+            drop(phase!("in_force"));
+        }
         commits.changed.notify_all();
         // Unlock fairly, or a thread with more to commit could take the lock again ahead of those that wait.
         self.lock.take().into_iter().for_each(MutexGuard::unlock_fair);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::threads::WorkerThreads;
 use crate::device::Session;
 use crate::meeting::{Fault, Outcome, Report};
+use crate::platform::phase::phase;
 
 /// Without workers, all the facts in one read share one commit, so the larger the read, the faster a backlog goes.
 const MAX_READ_BYTES: u64 = 256 << 10;
@@ -246,6 +247,7 @@ impl Driver {
         mut watch: impl FnMut(&Session),
         mut wait: impl FnMut(&S, Option<usize>, bool, Duration),
     ) -> Report {
+        let _phase = phase!("meeting");
         let why_ended = loop {
             let is_opening = !self.session.is_admitted() && !self.session.is_inherited();
             let step = if is_opening { self.open(stream) } else { self.step(stream) };
@@ -254,6 +256,7 @@ impl Driver {
                 DriverStep::Again => {}
                 DriverStep::Wait { read, write, time } => {
                     let awaited = || self.session.bytes_awaited().saturating_sub(self.received.len());
+                    let _phase = phase!("link");
                     wait(stream, read.then(awaited), write, time)
                 }
                 DriverStep::Over(why) => break why,

@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use super::turns::{Holder, Turns};
 use crate::device::Settings;
 use crate::meeting::{Meeting, Share};
+use crate::platform::phase::phase;
 use crate::platform::right_of_way::{RightOfWay, without_claim};
 use crate::platform::{Clock, Process};
 use crate::store::Subtree;
@@ -125,6 +126,7 @@ impl Budget {
         let must_wait = |state: &mut BudgetState| is_running(state) && !state.turns(kind).is_held_by(holder);
         let wake = wake.clone();
         if must_wait(&mut state) {
+            let _phase = phase!("lock");
             // Bulk work may have the turns.
             without_claim(|| wake.wait_while(&mut state, must_wait));
         }

@@ -6,6 +6,7 @@ use super::budget::WorkerTurns;
 use crate::device::Device;
 use crate::device::maintain::resuming::OpenMeeting;
 use crate::meeting::{Brought, Host, Job, Pipeline, Share};
+use crate::platform::phase::phase;
 
 /// Unpacks, checks and commits the facts that one [`Session`](super::session::Session) receives, on whichever threads
 /// call it. Once it is dropped, the session does that itself again.
@@ -53,7 +54,11 @@ impl Worker {
 
     /// Works until it is [stopped](Self::stop), and calls `on_result` whenever the session may have more to transmit.
     pub(crate) fn serve(&self, on_result: impl Fn()) {
-        while self.pipeline.await_job() {
+        let await_job = || {
+            let _phase = phase!("idle");
+            self.pipeline.await_job()
+        };
+        while await_job() {
             // An announcement is a few signatures, once. If it waited for a turn, only so many could share a sync.
             if !self.turns.is_admitted() && self.work_on(Job::CommitPushed) {
                 on_result();
