@@ -73,6 +73,7 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly every record is of a meeting")]
 pub enum Seen {
     Meeting(MeetingRecord),
     Answer {
