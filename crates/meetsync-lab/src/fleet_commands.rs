@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use meetsync_lab::forecast::{DatagramParameters, Parameters, Totals};
 use meetsync_lab::history::MachineHistory;
-use meetsync_lab::report::{self, Partition, Report};
+use meetsync_lab::report::{self, Hours, Partition, Report};
 use meetsync_lab::run::{Excerpt, Hosts, Options, Part, prepare};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
@@ -83,6 +83,9 @@ pub enum FleetCommand {
         /// The machines from MACHINE on were cut off from the others, FROM and TO seconds after the start
         #[arg(long, value_name = "MACHINE@FROM-TO")]
         partition: Option<Partition>,
+        /// Count only these hours of the schedule. Violations and the reasons for refusals stay those of the whole run
+        #[arg(long, value_name = "FROM-TO")]
+        hours: Option<Hours>,
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
@@ -205,8 +208,8 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let (scenario, options) = args.options()?;
             return play_part(&scenario, &Options { hosts: Hosts::read(&hosts, index)?, ..options }, start);
         }
-        FleetCommand::Check { scenario, histories, partition, out } => {
-            let report = Report::of_machines(&Scenario::read(&scenario)?, &histories, partition)?;
+        FleetCommand::Check { scenario, histories, partition, hours, out } => {
+            let report = Report::of_machines(&Scenario::read(&scenario)?, &histories, partition, hours)?;
             report.write(&out, None)?;
             return Ok(conclude(&report, &out));
         }

@@ -37,6 +37,19 @@ impl FromStr for Partition {
     }
 }
 
+/// A stretch of the schedule.
+#[derive(Clone, Debug)]
+pub struct Hours(Range<f64>);
+
+impl FromStr for Hours {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(from, to): (&str, &str)| Some(Self(from.parse().ok()?..to.parse().ok()?));
+        text.split_once('-').and_then(parse).ok_or("write it as FROM-TO, such as 4-5")
+    }
+}
+
 /// Why a meeting was not held.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display,
@@ -80,6 +93,8 @@ pub struct Merged<'a> {
     pub failed_gives: HashSet<usize>,
     pub end: WallMs,
     pub refusals: BTreeMap<String, Refusals>,
+    /// The seconds of the schedule whose meetings are reported.
+    window: Range<f64>,
     timetable: Option<Timetable>,
     /// The step at which each node is upgraded.
     upgrades: HashMap<NodeRef, usize>,
@@ -116,6 +131,7 @@ impl<'a> Merged<'a> {
             starts: timetable.as_ref().map_or(vec![0; script.steps.len()], |table| table.starts.clone()),
             failed_gives: HashSet::new(),
             end: timetable.as_ref().map_or(0, |table| table.end),
+            window: 0.0..f64::INFINITY,
             timetable,
             meetings: script.steps.iter().map(|step| lost(&step.action)).collect(),
         };
@@ -179,9 +195,24 @@ impl<'a> Merged<'a> {
         Ok(())
     }
 
-    /// Every meeting of the script, in order, with its step.
+    /// Leaves out the meetings and samples of the schedule's other hours.
+    pub fn keep_hours(&mut self, Hours(hours): Hours) {
+        self.window = hours.start * 3600.0..hours.end * 3600.0;
+        let mut machines = std::mem::take(&mut self.machines);
+        for life in &mut machines {
+            life.samples.retain(|sample| self.window.contains(&self.schedule_s(sample.at)));
+        }
+        self.machines = machines;
+    }
+
+    pub fn is_reported(&self, step: usize) -> bool {
+        self.window.contains(&self.step_s(step))
+    }
+
+    /// Every meeting that is reported, in order, with its step.
     pub fn meetings(&self) -> impl Iterator<Item = (usize, &MeetingRecord)> {
-        self.meetings.iter().enumerate().filter_map(|(step, meeting)| Some((step, meeting.as_ref()?)))
+        let reported = self.meetings.iter().enumerate().filter(|&(step, _)| self.is_reported(step));
+        reported.filter_map(|(step, meeting)| Some((step, meeting.as_ref()?)))
     }
 
     pub fn meeting(&self, step: usize) -> Option<&MeetingRecord> {

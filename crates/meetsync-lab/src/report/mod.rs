@@ -36,7 +36,7 @@ pub use figures::{Distribution, Figures, LinkCosts, Ratio, median};
 use floods::FloodCost;
 use groups::Group;
 use load::Load;
-pub use merged::Partition;
+pub use merged::{Hours, Partition};
 use merged::{Loss, Merged};
 use slowest::Slowest;
 use spread::Spreading;
@@ -138,10 +138,17 @@ type Rows = Vec<(String, String)>;
 
 impl Report {
     /// From every machine's history under `folder`.
-    pub fn of_machines(scenario: &Scenario, folder: &Path, partition: Option<Partition>) -> Result<Self> {
+    pub fn of_machines(
+        scenario: &Scenario,
+        folder: &Path,
+        partition: Option<Partition>,
+        hours: Option<Hours>,
+    ) -> Result<Self> {
         let histories = MachineHistory::read_all(folder)?;
         let script = Script::outline(scenario, merged::run_of(&histories)?.speed.of_steps())?;
-        Self::new(scenario, &script, histories, partition)
+        let mut merged = Merged::new(scenario, &script, histories, partition)?;
+        hours.into_iter().for_each(|hours| merged.keep_hours(hours));
+        Self::of(scenario, merged)
     }
 
     pub fn new(
@@ -150,7 +157,10 @@ impl Report {
         histories: Vec<MachineHistory>,
         partition: Option<Partition>,
     ) -> Result<Self> {
-        let merged = Merged::new(scenario, script, histories, partition)?;
+        Self::of(scenario, Merged::new(scenario, script, histories, partition)?)
+    }
+
+    fn of(scenario: &Scenario, merged: Merged) -> Result<Self> {
         let (records, machines) = (&merged.records, &merged.machines);
         let counted = || merged.meetings().filter(|&(step, _)| !merged.is_excused(step));
         let meetings = counted().map(|(_, m)| m).collect_vec();
@@ -184,7 +194,7 @@ impl Report {
             speed: merged.run.speed.factor,
             max_rate: merged.run.speed.max_rate,
             world: scenario.header.world,
-            nodes: script.nodes.len(),
+            nodes: merged.script.nodes.len(),
             machines: machines.len(),
             events: scenario.lines.len(),
             seconds: f64::from(merged.end) / 1e3,

@@ -117,11 +117,13 @@ impl Spreading {
             .into_iter()
             .zip(&ideals)
             {
-                let pairs: Ratio =
-                    reached(ideal).map(|(device, step)| tracer.miss(device, fact, step).is_none()).collect();
+                let pairs: Ratio = tracer
+                    .reached(ideal)
+                    .map(|(device, step)| tracer.miss(device, fact, step).is_none())
+                    .collect();
                 *ratio = Ratio { hits: ratio.hits + pairs.hits, of: ratio.of + pairs.of };
             }
-            for (device, step) in reached(&ideals[0]) {
+            for (device, step) in tracer.reached(&ideals[0]) {
                 let Some(cause) = tracer.miss(device, fact, step) else { continue };
                 let (cause, step) = match (cause, tracer.carriers_step(device, step, &ideals[0])) {
                     (Cause::CarrierWasLate, Some((carrier, earlier)))
@@ -189,6 +191,11 @@ impl<'a> Tracer<'a> {
         Self { merged, honest: script.honest_nodes(), learnt: learnt.into_grouping_map().min(), agendas }
     }
 
+    /// Those that an ideal reaches in the hours that are reported.
+    fn reached(&self, ideal: &[Option<usize>]) -> impl Iterator<Item = (NodeRef, usize)> {
+        reached(ideal).filter(|&(_, step)| self.merged.is_reported(step))
+    }
+
     /// The ideal without the meetings that were lost to a failure. If the signer's machine was down when it was
     /// to be signed, it sets out once that is back.
     fn ideal_given_failures(
@@ -238,7 +245,7 @@ impl<'a> Tracer<'a> {
                     script.team_of(script.nodes[device]).is_some_and(|team| script.is_flooded(team));
                 !is_flooded && !merged.runs_earlier_release(device, step)
             };
-            reached(&ideal)
+            self.reached(&ideal)
                 .filter(is_due)
                 .map(|(device, step)| self.miss(device, fact, step).is_none())
                 .collect_vec()

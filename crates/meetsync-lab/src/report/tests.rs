@@ -15,6 +15,10 @@ const SCENARIO: &str = r#"{"scenario": "t", "world": {"regions": 1, "teams": 2, 
 {"at": 40, "do": "meet", "a": "d0", "b": "d2", "seconds": 3}"#;
 
 fn report(cut_off_devices_meeting: &str) -> Report {
+    report_of_hours(cut_off_devices_meeting, "0-1")
+}
+
+fn report_of_hours(cut_off_devices_meeting: &str, hours: &str) -> Report {
     let scenario = Scenario::parse(SCENARIO).unwrap();
     let script = Script::outline(&scenario, 1.0).unwrap();
     let record = |line: usize, learnt: &[(&str, usize)], mut fields: Value| {
@@ -63,7 +67,20 @@ fn report(cut_off_devices_meeting: &str) -> Report {
     };
     let events = json!([{"joined": {"run": run, "machine": 0, "at": 0}}, sample(15_000, 95, 3), sample(50_000, 10, 4), "finished"]);
     let history = MachineHistory { records, events: serde_json::from_value(events).unwrap() };
-    Report::new(&scenario, &script, vec![history], None).unwrap()
+    let mut merged = Merged::new(&scenario, &script, vec![history], None).unwrap();
+    merged.keep_hours(hours.parse().unwrap());
+    Report::of(&scenario, merged).unwrap()
+}
+
+#[test]
+fn the_reports_of_two_stretches_count_each_meeting_and_pair_once() {
+    let counts = |hours| {
+        let report = report_of_hours("refused", hours);
+        (report.figures.meetings as u64, report.spreading.on_time.of)
+    };
+    let [whole, early, late] = ["0-1", "0-0.01", "0.01-1"].map(counts);
+    assert_eq!((early.0, late.0), (2, 1));
+    assert_eq!((early.0 + late.0, early.1 + late.1), whole);
 }
 
 #[test]

@@ -22,6 +22,8 @@ use variety::Variety;
 /// The contacts of so long before the start decide who holds the latest facts.
 const PAST_S: f64 = 6.0 * HOUR_S;
 const SURGE_TEMPO: f64 = 10.0;
+/// How many times as many facts a busy hour has: 200,000 a day.
+const BUSY_TEMPO: f64 = 10.0;
 const POOR_LINK_SHARE: f64 = 0.03;
 /// A small fleet loses at most one device in so many.
 const DEVICES_PER_THEFT: u32 = 6;
@@ -37,6 +39,9 @@ pub struct Story {
     /// How long the schedule is
     #[arg(long, default_value_t = 4.0)]
     pub hours: f64,
+    /// So many more hours follow, at 200,000 facts a day. They change nothing before them
+    #[arg(long, value_name = "HOURS", default_value_t = 0)]
+    pub busy_hours: u16,
     /// How many facts every device starts with
     #[arg(long, default_value_t = 3_000_000)]
     pub facts: u32,
@@ -71,8 +76,8 @@ impl Story {
         let (mut camps, surge) = (Camps::new(devices, self.seed), self.during(SURGE));
         let times =
             [(-PAST_S..surge.start, 1.0), (surge.clone(), SURGE_TEMPO), (surge.end..self.at(1.0), 1.0)];
-        let contacts =
-            times.into_iter().flat_map(|(during, tempo)| camps.contacts(during, tempo)).collect_vec();
+        let times = times.into_iter().chain((self.busy_hours > 0).then(|| (self.at(1.0)..self.end_s(), 1.0)));
+        let contacts = times.flat_map(|(during, tempo)| camps.contacts(during, tempo)).collect_vec();
         self.write(&format!("fleet-{devices}"), devices, contacts, Some(&camps), out)
     }
 
@@ -87,7 +92,7 @@ impl Story {
             contacts.iter().flat_map(|contact| contact.sides).max().map_or(0, |last| last.saturating_add(1));
         self.check(devices)?;
         contacts.iter_mut().for_each(|contact| contact.at_s -= from_s);
-        contacts.retain(|contact| (-PAST_S..self.at(1.0)).contains(&contact.at_s));
+        contacts.retain(|contact| (-PAST_S..self.end_s()).contains(&contact.at_s));
         self.write(&format!("trace-{devices}"), devices, contacts, None, out)
     }
 
@@ -115,7 +120,9 @@ impl Story {
         let random = &mut Random::seed_from_u64(self.seed);
         let absences = Absences::draw(self, devices, camps, random);
         contacts.retain(|contact| absences.allow(contact));
+        let busy_random = &mut Random::seed_from_u64(!self.seed);
         for contact in &mut contacts {
+            let random = if contact.at_s < self.at(1.0) { &mut *random } else { &mut *busy_random };
             if random.random_bool(POOR_LINK_SHARE) {
                 contact.link = LinkKind::Poor;
             }
@@ -127,7 +134,7 @@ impl Story {
         events.extend(self.news());
         events.extend(self.thefts(self.thefts.min(devices / DEVICES_PER_THEFT), contacts, random)?);
         events.extend(self.double_version());
-        events.extend(absences.kills_and_starts(self.at(1.0)));
+        events.extend(absences.kills_and_starts(self.end_s()));
         // Drawn last, so that the rest of the story is the same with them and without.
         events.extend(self.variety.upgrades(devices, self.during(SURGE), &absences, random));
         events.extend(self.removals(devices, contacts, random));
@@ -155,8 +162,12 @@ impl Story {
 
     /// The everyday facts, a minute's worth at a time.
     fn news(&self) -> impl Iterator<Item = Event> {
-        let facts_by = |minute: u32| (f64::from(minute) * 60.0 / SECONDS_PER_FACT) as u32;
-        (1..(self.hours * 60.0) as u32).map(move |minute| {
+        let busy_from_s = self.at(1.0);
+        let facts_by = move |minute: u32| {
+            let seconds = f64::from(minute) * 60.0;
+            ((seconds + (BUSY_TEMPO - 1.0) * (seconds - busy_from_s).max(0.0)) / SECONDS_PER_FACT) as u32
+        };
+        (1..((self.hours + f64::from(self.busy_hours)) * 60.0) as u32).map(move |minute| {
             (
                 f64::from(minute) * 60.0,
                 json!({"do": "churn", "count": facts_by(minute) - facts_by(minute - 1)}),
@@ -238,6 +249,10 @@ impl Story {
 
     fn at(&self, share: f64) -> f64 {
         share * self.hours * HOUR_S
+    }
+
+    fn end_s(&self) -> f64 {
+        self.at(1.0) + f64::from(self.busy_hours) * HOUR_S
     }
 
     fn during(&self, shares: Range<f64>) -> Range<f64> {
