@@ -52,6 +52,8 @@ pub enum MachineEvent {
     Sample(Sample),
     /// Of the nodes that a sample asked about their own team, by reason.
     Refusals(BTreeMap<String, Refusals>),
+    /// Of those that it asked about a member of any other team.
+    RefusalsAboutOthers(BTreeMap<String, u64>),
     /// A node's store has been migrated, or its machine died before that was seen to be over.
     Upgrade {
         node: String,
@@ -103,6 +105,9 @@ pub struct Sample {
     pub asked_about_others: u32,
     #[serde(default)]
     pub answering_about_others: u32,
+    /// Those that were asked about a member of any other team, whether or not they were due to answer or keep it.
+    #[serde(default)]
+    pub asked_about_any_team: u32,
     /// Since the sample before.
     pub devices_cpu_ms: u64,
     pub lab_cpu_ms: u64,

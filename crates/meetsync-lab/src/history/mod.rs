@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Version};
-use crate::script::{Meeting, Script};
+use crate::script::{Meeting, NodeRef, Script};
 pub use files::{
     DiskUse, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineEvent, MachineHistory, Refusals, RunId,
     SAMPLE_EVERY, Sample, read,
@@ -34,6 +34,8 @@ pub struct Record {
     pub seen: Seen,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub learnt: Vec<Learnt>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub visits: Vec<Visit>,
     /// Taken before a disk is wiped or restored, and at the end of the run.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flood_bytes: Vec<FloodBytes>,
@@ -47,6 +49,7 @@ pub struct Record {
 impl Record {
     pub fn has_notes(&self) -> bool {
         self.answers_checked > 0
+            || !self.visits.is_empty()
             || !(self.learnt.is_empty() && self.flood_bytes.is_empty() && self.violations.is_empty())
     }
 }
@@ -59,6 +62,7 @@ pub fn in_scenario_order(mut records: Vec<Record>) -> Vec<Record> {
             return false;
         }
         first.learnt.append(&mut next.learnt);
+        first.visits.append(&mut next.visits);
         first.flood_bytes.append(&mut next.flood_bytes);
         first.answers_checked += next.answers_checked;
         first.violations.append(&mut next.violations);
@@ -114,6 +118,16 @@ pub struct Learnt {
     pub line: usize,
     pub key: String,
     pub at_ms: f64,
+}
+
+/// A node was about to meet a member that a `roster` event `removes`, and was asked whether that may act for its team.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub node: NodeRef,
+    /// Of that event, which may be still to come.
+    pub line: usize,
+    pub at_ms: f64,
+    pub answer: Answer,
 }
 
 /// How much of a flooder's junk a node holds that it took from peers, in the facts' own bytes.

@@ -93,6 +93,7 @@ pub struct Merged<'a> {
     pub failed_gives: HashSet<usize>,
     pub end: WallMs,
     pub refusals: BTreeMap<String, Refusals>,
+    pub refusals_about_others: BTreeMap<String, u64>,
     /// The seconds of the schedule whose meetings are reported.
     window: Range<f64>,
     timetable: Option<Timetable>,
@@ -122,6 +123,7 @@ impl<'a> Merged<'a> {
         });
         let mut merged = Self {
             refusals: BTreeMap::new(),
+            refusals_about_others: BTreeMap::new(),
             upgrades: upgrades.collect(),
             script,
             machines: vec![MachineLife::default(); run.machines],
@@ -161,6 +163,11 @@ impl<'a> Merged<'a> {
                         let count = self.refusals.entry(reason).or_default();
                         count.all += more.all;
                         count.when_due += more.when_due;
+                    }
+                }
+                (MachineEvent::RefusalsAboutOthers(refusals), _) => {
+                    for (reason, more) in refusals {
+                        *self.refusals_about_others.entry(reason).or_default() += more;
                     }
                 }
                 (MachineEvent::Upgrade { interrupted, .. }, _) => life.upgrades.push(interrupted),

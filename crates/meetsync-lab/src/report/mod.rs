@@ -1,6 +1,7 @@
 //! Merges the histories of a run's machines, holds them against the ideal, and sums them up: as `report.json`, as
 //! `report.html`, and in a few lines for the terminal.
 
+mod felt;
 mod figures;
 mod floods;
 mod groups;
@@ -32,6 +33,7 @@ use crate::scenario::Scenario;
 use crate::script::{Kind, Script};
 use crate::timetable::WallMs;
 use crate::world::WorldSpec;
+use felt::Felt;
 pub use figures::{Distribution, Figures, LinkCosts, Ratio, median};
 use floods::FloodCost;
 use groups::Group;
@@ -98,6 +100,8 @@ pub struct Report {
     /// Where the time went.
     #[serde(default)]
     pub time: TimeTable,
+    /// A report of an earlier release has none.
+    pub felt: Option<Felt>,
     #[serde(skip)]
     pictures: Pictures,
 }
@@ -231,6 +235,7 @@ impl Report {
             floods: FloodCost::all(&merged, &flood_bytes),
             flood_bytes,
             load: Load::of(&merged),
+            felt: Some(Felt::of(&merged)),
             pictures: Pictures {
                 time_to_revocation: plots::time_to_revocation(&meetings)?,
                 time_to_sync: plots::time_to_sync(&meetings)?,
@@ -326,6 +331,10 @@ impl Report {
         self.floods.iter().take(at_most).flat_map(FloodCost::rows).collect()
     }
 
+    fn felt_rows(&self) -> Rows {
+        self.felt.iter().flat_map(Felt::rows).collect()
+    }
+
     fn fleet_rows(&self) -> Rows {
         let lost = self
             .failures
@@ -364,6 +373,7 @@ impl Report {
             add(&"the floods", self.flood_cost_rows(FLOOD_ROWS_IN_SUMMARY));
             add(&"the fleet", self.fleet_rows());
             add(&"refusals to answer for one's own team", self.load.refusal_rows());
+            add(&"what users feel", self.felt_rows());
         }
         lines.extend(self.max_rate.map(|_| self.time.to_string()));
         let violations = self.violations.iter().take(VIOLATIONS_IN_SUMMARY);

@@ -203,6 +203,7 @@ fn load(report: &Report) -> Result<Markup> {
             plots::over_time(load, "%", &answering)?.as_deref().filter(|_| report.max_rate.is_some()),
         ))
         @if !load.refusals.is_empty() { h2 { "Refusals, by reason" } (table(&load.refusal_rows())) }
+        @if !report.felt_rows().is_empty() { h2 { "What users feel" } (table(&report.felt_rows())) }
         (figure(
             "Backlog",
             "The facts that exist somewhere and that the average device lacks, floods aside.",

@@ -77,7 +77,7 @@ pub struct Revocation {
     pub curve: Vec<(f64, [f64; 3])>,
 }
 
-struct Tracer<'a> {
+pub(super) struct Tracer<'a> {
     merged: &'a Merged<'a>,
     honest: Vec<bool>,
     learnt: HashMap<(NodeRef, FactRef), WallMs>,
@@ -169,7 +169,7 @@ fn reached(ideal: &[Option<usize>]) -> impl Iterator<Item = (NodeRef, usize)> {
 }
 
 impl<'a> Tracer<'a> {
-    fn new(merged: &'a Merged<'a>) -> Self {
+    pub fn new(merged: &'a Merged<'a>) -> Self {
         let script = merged.script;
         let mut agendas = vec![Vec::new(); script.nodes.len()];
         for (number, step) in script.steps.iter().enumerate() {
@@ -231,15 +231,25 @@ impl<'a> Tracer<'a> {
         )
     }
 
-    /// In the ideal, those meetings that `may_carry` one bring a removal to each device that keeps its team.
+    /// Those meetings that `may_carry` one bring a removal to each device that keeps its team.
+    pub fn ideal_of_removal(&self, fact: FactRef, may_carry: impl Fn(usize) -> bool) -> Vec<Option<usize>> {
+        let script = self.merged.script;
+        self.ideal_given_failures(fact, |step, device| {
+            may_carry(step)
+                && script.keeps_team(script.nodes[device], script.removals[&fact].team)
+                && !self.was_refused_as_cut_off(device, fact, step)
+        })
+    }
+
+    /// The step in which `device` came to hold `fact`.
+    pub fn step_of_learning(&self, device: NodeRef, fact: FactRef) -> Option<usize> {
+        self.step_at(device, *self.learnt.get(&(device, fact))?)
+    }
+
     fn removals_on_time(&self, may_carry: impl Fn(usize) -> bool) -> Ratio {
         let (merged, script) = (self.merged, self.merged.script);
-        let pairs = script.removals.iter().flat_map(|(&fact, removal)| {
-            let ideal = self.ideal_given_failures(fact, |step, device| {
-                may_carry(step)
-                    && script.keeps_team(script.nodes[device], removal.team)
-                    && !self.was_refused_as_cut_off(device, fact, step)
-            });
+        let pairs = script.removals.keys().flat_map(|&fact| {
+            let ideal = self.ideal_of_removal(fact, &may_carry);
             let is_due = |&(device, step): &(NodeRef, usize)| {
                 let is_flooded =
                     script.team_of(script.nodes[device]).is_some_and(|team| script.is_flooded(team));

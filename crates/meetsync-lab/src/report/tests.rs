@@ -137,7 +137,11 @@ fn a_removal_is_due_after_every_meeting_of_two_seconds_at_a_device_of_this_relea
     // `d2` is on time, and `d4` has it a second after its meeting has ended.
     let learnt = [("d0", 1000), ("d2", 21_000), ("d4", 43_000)]
         .map(|(node, at_ms)| json!({"node": node, "line": 2, "key": "d7", "at_ms": at_ms}));
-    let records = json!([{"line": 2, "do": "roster", "start_ms": 1000, "ms": 1, "learnt": learnt}]);
+    // The first comes before the removal. The ideal has not reached `d1`, and has reached `d4`.
+    let visits = [(1, 500, "allowed"), (1, 15_000, "allowed"), (2, 25_000, "denied"), (4, 42_500, "allowed")]
+        .map(|(node, at_ms, answer)| json!({"node": node, "line": 2, "at_ms": at_ms, "answer": answer}));
+    let records =
+        json!([{"line": 2, "do": "roster", "start_ms": 1000, "ms": 1, "learnt": learnt, "visits": visits}]);
     let history = MachineHistory {
         records: serde_json::from_value(records).unwrap(),
         events: serde_json::from_value(events).unwrap(),
@@ -146,4 +150,12 @@ fn a_removal_is_due_after_every_meeting_of_two_seconds_at_a_device_of_this_relea
     assert_eq!(report.spreading.removals_on_time, Ratio { hits: 2, of: 3 });
     assert_eq!(report.spreading.removals_on_time_among_upgraded, Ratio { hits: 2, of: 2 });
     assert!(!report.targets()[7].0);
+
+    let Felt { removal_hours, removed_members, .. } = report.felt.unwrap();
+    assert_eq!(removal_hours.map(|hours| (hours.samples, hours.misses)), [(4, 1), (4, 0)]);
+    assert_eq!(removal_hours[1].max, Some(0.01));
+    assert_eq!(
+        removed_members,
+        felt::RemovedMembers { meetings: 3, yeses: 2, refusals: 0, yeses_in_ideal: 1 }
+    );
 }

@@ -1,5 +1,6 @@
 //! Asks every running node whether its own key may act for its team, and counts those that refuse to say.
 //! Those of this release that are due to answer are also asked about a member of another team.
+//! One in ten of all is asked about any other team, as a user might.
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -7,8 +8,8 @@ use std::thread;
 use anyhow::Result;
 use itertools::Itertools;
 use meetsync_cli::ClientError;
-use rand::SeedableRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use super::machine::Machine;
@@ -25,6 +26,9 @@ const NODES_PER_THREAD: usize = 100;
 /// A device that keeps one region of 25 all but surely draws a team of it. One that keeps only its own is not asked.
 const MOST_DRAWS: usize = 500;
 
+/// So few that it adds little to a machine's load.
+const ASKED_ABOUT_ANY_TEAM: f64 = 0.1;
+
 struct Asked<'a> {
     node: &'a Node<'a>,
     is_due: bool,
@@ -32,6 +36,8 @@ struct Asked<'a> {
     refusal: Option<ClientError>,
     /// Whether it answered about another team, if it was asked.
     answers_about_others: Option<bool>,
+    /// Its refusal about any other team, if it was asked.
+    about_any_team: Option<Option<ClientError>>,
 }
 
 impl Machine<'_> {
@@ -44,7 +50,14 @@ impl Machine<'_> {
             threads.collect_vec().into_iter().flat_map(crate::join).collect::<Result<Vec<_>>>()
         })?;
         let mut refusals = BTreeMap::<_, Refusals>::new();
-        for Asked { node, is_due, refusal, answers_about_others } in answers.into_iter().flatten() {
+        let mut about_others = BTreeMap::new();
+        for Asked { node, is_due, refusal, answers_about_others, about_any_team } in
+            answers.into_iter().flatten()
+        {
+            sample.asked_about_any_team += u32::from(about_any_team.is_some());
+            if let Some(Some(error)) = about_any_team {
+                *about_others.entry(reason(&error)).or_default() += 1;
+            }
             sample.answering += u32::from(refusal.is_none());
             sample.due_to_answer += u32::from(is_due);
             sample.due_and_answering += u32::from(is_due && refusal.is_none());
@@ -62,6 +75,7 @@ impl Machine<'_> {
                 self.events.add(&MachineEvent::Refusal { node, at: sample.at, reason })?;
             }
         }
+        self.events.add(&MachineEvent::RefusalsAboutOthers(about_others))?;
         self.events.add(&MachineEvent::Refusals(refusals))
     }
 
@@ -76,22 +90,28 @@ impl Machine<'_> {
         };
         let refusal = ask(node.key, team)?;
         let is_of_this_release = is_upgraded || script.kind(node.number) != Kind::Earlier;
-        let other =
-            (is_due && is_of_this_release).then(|| self.member_of_another_team(node, team, at)).flatten();
+        let random = &mut Random::seed_from_u64((node.number as u64) << 32 | u64::from(at));
+        let is_kept = |other| other != team && script.keeps_team(node.key, other);
+        let other = (is_due && is_of_this_release).then(|| self.member_of_a_team(is_kept, random)).flatten();
         let answers_about_others =
             other.map(|(key, team)| ask(key, team)).transpose()?.map(|refusal| refusal.is_none());
-        Ok(node.daemon.is_awake().then_some(Asked { node, is_due, refusal, answers_about_others }))
+        let any =
+            random.random_bool(ASKED_ABOUT_ANY_TEAM).then(|| self.member_of_a_team(|it| it != team, random));
+        let about_any_team = any.flatten().map(|(key, team)| ask(key, team)).transpose()?;
+        let asked = Asked { node, is_due, refusal, answers_about_others, about_any_team };
+        Ok(node.daemon.is_awake().then_some(asked))
     }
 
-    /// Drawn evenly from the teams that `node` keeps, but for its `own` and the flooders'.
-    fn member_of_another_team(&self, node: &Node, own: ScopeRef, at: WallMs) -> Option<(KeyRef, ScopeRef)> {
+    /// Drawn evenly from the teams that `may_be` it, but for the flooders'.
+    fn member_of_a_team(
+        &self,
+        may_be: impl Fn(ScopeRef) -> bool,
+        random: &mut Random,
+    ) -> Option<(KeyRef, ScopeRef)> {
         let script = self.script;
-        let random = &mut Random::seed_from_u64((node.number as u64) << 32 | u64::from(at));
-        let is_other =
-            |team: ScopeRef| team != own && script.keeps_team(node.key, team) && !script.is_flooded(team);
         let team = (0..MOST_DRAWS)
             .filter_map(|_| script.world.teams.choose(random))
-            .find(|team| is_other(team.scope))?;
+            .find(|team| may_be(team.scope) && !script.is_flooded(team.scope))?;
         Some((team.devices.choose(random)?.key, team.scope))
     }
 }

@@ -11,7 +11,7 @@ use super::node::Node;
 use super::remote::RemoteLab;
 use super::{Hosts, Observer, Options};
 use crate::history::{
-    DiskUse, HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, ms,
+    DiskUse, HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, Visit, ms,
 };
 use crate::script::{Action, Kind, NodeRef, Script, Step, TimedKill};
 
@@ -151,7 +151,7 @@ impl<'a> Machine<'a> {
 
     fn record(&self, line: usize, verb: &str, start: Instant, seen: Seen) -> Record {
         let (start_ms, ms) = (self.ms_at(start), ms(start.elapsed()));
-        let (learnt, flood_bytes, violations) = Default::default();
+        let (learnt, visits, flood_bytes, violations) = Default::default();
         Record {
             line,
             verb: verb.into(),
@@ -159,6 +159,7 @@ impl<'a> Machine<'a> {
             ms,
             seen,
             learnt,
+            visits,
             flood_bytes,
             answers_checked: 0,
             violations,
@@ -171,6 +172,8 @@ impl<'a> Machine<'a> {
             let notes = node.end_event();
             record.violations.extend(notes.violations);
             record.flood_bytes.extend(notes.flood_bytes);
+            let visit = |(line, at, answer)| Visit { node: node.number, line, at_ms: self.ms_at(at), answer };
+            record.visits.extend(notes.visits.into_iter().map(visit));
             record.answers_checked += notes.answers_checked;
             record.learnt.extend(notes.learnt.into_iter().filter_map(|(fact, at)| {
                 let (line, key) = self.script.news(fact)?;

@@ -120,6 +120,7 @@ impl Machine<'_> {
 impl Node<'_> {
     /// Follows the node's feed for as long as `meet` takes. It may be in other meetings meanwhile.
     pub fn watch_meeting<T>(&self, peer: KeyRef, meet: impl FnOnce() -> T) -> (Side, T) {
+        self.ask_about_visitor(peer);
         let mut state = self.state();
         self.read_feed(&mut state);
         state.open_meetings.push(peer);

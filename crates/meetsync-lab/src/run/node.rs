@@ -15,6 +15,7 @@ use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
 use crate::processes::{Daemon, Sandbox};
+use crate::scenario::Answer;
 use crate::script::{Action, Kind, NodeRef, Script};
 
 pub struct Node<'a> {
@@ -91,6 +92,8 @@ pub struct Notes {
     pub violations: Vec<String>,
     /// The revocations of `revoke` events whose keys it came to hold revoked, and the removals that it came to hold.
     pub learnt: Vec<(FactRef, Instant)>,
+    /// What it said of removed members, each with the line of its removal.
+    pub visits: Vec<(usize, Instant, Answer)>,
     pub flood_bytes: Vec<FloodBytes>,
     pub answers_checked: u64,
 }

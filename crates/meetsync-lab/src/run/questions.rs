@@ -86,6 +86,18 @@ impl Node<'_> {
         }
     }
 
+    /// If `peer` is ever removed from a team, notes whether it may now act for that.
+    pub fn ask_about_visitor(&self, peer: KeyRef) {
+        for removal in self.script.removals.values().filter(|removal| removal.key == peer) {
+            let answer = match self.ask_key(peer, Some(removal.team), Asker::Lab) {
+                Reply::Given(answer) => answer,
+                Reply::Stale => Answer::Stale,
+                Reply::Unreachable => continue,
+            };
+            self.notes.lock().visits.push((removal.line, Instant::now(), answer));
+        }
+    }
+
     fn ask_key(&self, key: KeyRef, team: Option<ScopeRef>, asker: Asker) -> Reply<Answer> {
         let (keys, scope) = (&self.script.catalog.keys, team.map(|team| self.scope(team)));
         let ask = |client: &mut Client| {
