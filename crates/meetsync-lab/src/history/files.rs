@@ -67,6 +67,12 @@ pub enum MachineEvent {
         at: WallMs,
         reason: String,
     },
+    /// Such a node refused about a member of another team that it keeps.
+    RefusalAboutOthers {
+        node: String,
+        at: WallMs,
+        reason: String,
+    },
     /// It played to the end.
     Finished,
 }

@@ -3,7 +3,9 @@
 //! One in ten of all is asked about any other team, as a user might.
 
 use std::collections::BTreeMap;
-use std::thread;
+use std::ops::Range;
+use std::thread::{self, sleep};
+use std::time::Instant;
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -34,35 +36,45 @@ struct Asked<'a> {
     is_due: bool,
     /// A node that fails to answer counts as refusing.
     refusal: Option<ClientError>,
-    /// Whether it answered about another team, if it was asked.
-    answers_about_others: Option<bool>,
+    /// Its refusal about another team that it keeps, if it was asked.
+    about_others: Option<Option<ClientError>>,
     /// Its refusal about any other team, if it was asked.
     about_any_team: Option<Option<ClientError>>,
 }
 
 impl Machine<'_> {
-    pub fn ask_all(&self, sample: &mut Sample) -> Result<()> {
-        let (nodes, at) = (self.nodes.values().collect_vec(), sample.at);
+    /// Each node has its own moment in the time `during`. Asked all at once, they would fill every core for a while,
+    /// which devices that share no processor never do.
+    pub fn ask_all(&self, during: Range<Instant>, sample: &mut Sample) -> Result<()> {
+        let threads = self.nodes.len().div_ceil(NODES_PER_THREAD);
+        let gap = during.end.saturating_duration_since(during.start) / self.nodes.len().max(1) as u32;
+        let ask = |(place, node)| {
+            sleep((during.start + gap * place).saturating_duration_since(Instant::now()));
+            self.ask_about_teams(node, self.ms_at(during.start) as WallMs)
+        };
         let answers = thread::scope(|scope| {
-            let threads = nodes.chunks(NODES_PER_THREAD).map(|some| {
-                scope.spawn(|| some.iter().map(|node| self.ask_about_teams(node, at)).collect_vec())
-            });
+            let every_nth = |first| (0..).zip(self.nodes.values()).skip(first).step_by(threads);
+            let threads =
+                (0..threads).map(|first| scope.spawn(move || every_nth(first).map(ask).collect_vec()));
             threads.collect_vec().into_iter().flat_map(crate::join).collect::<Result<Vec<_>>>()
         })?;
+        let at = self.ms_at(Instant::now()) as WallMs;
         let mut refusals = BTreeMap::<_, Refusals>::new();
-        let mut about_others = BTreeMap::new();
-        for Asked { node, is_due, refusal, answers_about_others, about_any_team } in
-            answers.into_iter().flatten()
-        {
+        let mut about_any = BTreeMap::new();
+        for Asked { node, is_due, refusal, about_others, about_any_team } in answers.into_iter().flatten() {
             sample.asked_about_any_team += u32::from(about_any_team.is_some());
             if let Some(Some(error)) = about_any_team {
-                *about_others.entry(reason(&error)).or_default() += 1;
+                *about_any.entry(reason(&error)).or_default() += 1;
             }
             sample.answering += u32::from(refusal.is_none());
             sample.due_to_answer += u32::from(is_due);
             sample.due_and_answering += u32::from(is_due && refusal.is_none());
-            sample.asked_about_others += u32::from(answers_about_others.is_some());
-            sample.answering_about_others += u32::from(answers_about_others == Some(true));
+            sample.asked_about_others += u32::from(about_others.is_some());
+            sample.answering_about_others += u32::from(matches!(about_others, Some(None)));
+            if let Some(Some(error)) = about_others {
+                let (node, reason) = (node.name().into(), error.to_string());
+                self.events.add(&MachineEvent::RefusalAboutOthers { node, at, reason })?;
+            }
             let was_refusing =
                 std::mem::replace(&mut node.glance.lock().is_refusing, is_due && refusal.is_some());
             self.note_finished_upgrade(node)?;
@@ -72,10 +84,10 @@ impl Machine<'_> {
             count.when_due += u64::from(is_due);
             if is_due && !was_refusing {
                 let (node, reason) = (node.name().into(), error.to_string());
-                self.events.add(&MachineEvent::Refusal { node, at: sample.at, reason })?;
+                self.events.add(&MachineEvent::Refusal { node, at, reason })?;
             }
         }
-        self.events.add(&MachineEvent::RefusalsAboutOthers(about_others))?;
+        self.events.add(&MachineEvent::RefusalsAboutOthers(about_any))?;
         self.events.add(&MachineEvent::Refusals(refusals))
     }
 
@@ -93,12 +105,11 @@ impl Machine<'_> {
         let random = &mut Random::seed_from_u64((node.number as u64) << 32 | u64::from(at));
         let is_kept = |other| other != team && script.keeps_team(node.key, other);
         let other = (is_due && is_of_this_release).then(|| self.member_of_a_team(is_kept, random)).flatten();
-        let answers_about_others =
-            other.map(|(key, team)| ask(key, team)).transpose()?.map(|refusal| refusal.is_none());
+        let about_others = other.map(|(key, team)| ask(key, team)).transpose()?;
         let any =
             random.random_bool(ASKED_ABOUT_ANY_TEAM).then(|| self.member_of_a_team(|it| it != team, random));
         let about_any_team = any.flatten().map(|(key, team)| ask(key, team)).transpose()?;
-        let asked = Asked { node, is_due, refusal, answers_about_others, about_any_team };
+        let asked = Asked { node, is_due, refusal, about_others, about_any_team };
         Ok(node.daemon.is_awake().then_some(asked))
     }
 

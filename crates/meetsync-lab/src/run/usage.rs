@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, sleep};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
@@ -11,6 +11,9 @@ use super::machine::Machine;
 use super::node::Glance;
 use crate::history::{MachineEvent, MachineTime, SAMPLE_EVERY, Sample};
 use system::{cpu_ms, machine_time, own_kib};
+
+/// It leaves a little of each sample's time for a slow answer.
+const ASKING_TAKES: Duration = SAMPLE_EVERY.saturating_sub(Duration::from_millis(250));
 
 impl Machine<'_> {
     /// Samples from the run's start until `play` returns. The samples also show until when a machine was up.
@@ -20,11 +23,15 @@ impl Machine<'_> {
             let sampler = scope.spawn(move || {
                 let (mut meter, mut next) = (Meter::default(), self.start.max(Instant::now()));
                 sleep(next.saturating_duration_since(Instant::now()));
-                meter.read(self.pids());
+                meter.read(self.pids(), Sample::default());
                 loop {
+                    let mut asked = Sample::default();
+                    if self.is_by_clock {
+                        self.ask_all(next..next + ASKING_TAKES, &mut asked)?;
+                    }
                     next += SAMPLE_EVERY;
                     let woken = has_ended.recv_timeout(next.saturating_duration_since(Instant::now()));
-                    self.sample(&mut meter)?;
+                    self.sample(&mut meter, asked)?;
                     if woken != Err(RecvTimeoutError::Timeout) {
                         return Ok(());
                     }
@@ -36,15 +43,14 @@ impl Machine<'_> {
         })
     }
 
-    fn sample(&self, meter: &mut Meter) -> Result<()> {
-        let mut sample = Sample { at: self.ms_at(Instant::now()) as _, ..meter.read(self.pids()) };
+    fn sample(&self, meter: &mut Meter, asked: Sample) -> Result<()> {
+        let mut sample = Sample { at: self.ms_at(Instant::now()) as _, ..meter.read(self.pids(), asked) };
         let whole = self.nodes.values().filter(|node| self.script.kind(node.number).is_whole());
         for Glance { facts, junk, .. } in whole.map(|node| *node.glance.lock()) {
             sample.facts += facts - junk;
             sample.flood_facts += junk;
         }
         if self.is_by_clock {
-            self.ask_all(&mut sample)?;
             // A node that dies between its meetings is then on record even if its machine never comes back.
             self.write_notes(self.nodes.keys().copied(), None, Vec::new())?;
         }
@@ -63,9 +69,9 @@ struct Meter {
 }
 
 impl Meter {
-    /// What these processes, the lab and the machine have used since the last reading.
-    fn read(&mut self, pids: impl Iterator<Item = u32>) -> Sample {
-        let mut sample = Sample { lab_cpu_ms: self.cpu_ms_since(std::process::id()), ..Sample::default() };
+    /// What these processes, the lab and the machine have used since the last reading, beside what they were `asked`.
+    fn read(&mut self, pids: impl Iterator<Item = u32>, asked: Sample) -> Sample {
+        let mut sample = Sample { lab_cpu_ms: self.cpu_ms_since(std::process::id()), ..asked };
         for pid in pids {
             let kib = own_kib(pid).unwrap_or(0);
             sample.running += 1;
