@@ -8,6 +8,8 @@
 
 One machine cannot answer. The devices need 450 GB of memory, and it has 125. In a fleet of 4,000 a revocation goes round before the next is signed, so few meetings carry several. And only separate machines have a disk that loses power and a network that splits.
 
+The fleet on one machine still misses the sixth check, so this run does not follow a pass there, and we expect it to miss that check too. It is for the table of where the time goes at full size, and for what only 40,000 show.
+
 ## The plan
 
 | | the first run | this one | why |
