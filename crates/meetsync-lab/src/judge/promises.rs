@@ -10,6 +10,8 @@ use super::meeting::{Observation, Side};
 use crate::catalog::{FactRef, FactSet, Revoking, Says, Standing};
 
 const ORPHANS_OF_ONE_SUBTREE: usize = 512;
+/// A partial device names so many more in all (`docs/caps.md`).
+const FURTHER_ORPHANS_OF_A_PARTIAL_DEVICE: usize = 2048;
 
 impl Observation<'_> {
     pub fn broken_promises(&self) -> Vec<String> {
@@ -141,7 +143,7 @@ impl Observation<'_> {
     /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
     /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree unless it held an
     /// enrollment of that key. From a member that it refuses as revoked or cut off it takes one only if it held that.
-    /// It takes no other.
+    /// A partial giver may bring a bounded number of further orphans. It takes no other.
     fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
@@ -173,10 +175,12 @@ impl Observation<'_> {
         let (paid, unpaid): (Vec<_>, Vec<_>) =
             others.into_iter().filter(|key| is_orphan(key) || is_handed_over(key)).partition(is_paid);
         let orphans = unpaid.into_iter().counts_by(dead_subtree);
-        keys.len()
-            - trusted.len()
-            - paid.len()
-            - orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum::<usize>()
+        let within: usize = orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum();
+        let further = match is_full_meeting && self.script.kind_of(giver.key).keeps_only().is_some() {
+            true => (orphans.values().sum::<usize>() - within).min(FURTHER_ORPHANS_OF_A_PARTIAL_DEVICE),
+            false => 0,
+        };
+        keys.len() - trusted.len() - paid.len() - within - further
     }
 
     fn claim(&self) -> Option<Claim> {

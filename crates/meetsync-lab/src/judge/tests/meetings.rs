@@ -163,6 +163,25 @@ fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_orphan_and_no_
 }
 
 #[test]
+fn a_meeting_brings_512_orphans_of_one_subtree_and_2048_more_from_a_partial_device() {
+    let scenario = super::SCENARIO.replace(r#"3, "shape": "enrollments""#, r#"5200, "shape": "revocations""#);
+    for (partial, most) in [("d1", 512 + 2048), ("d0", 512)] {
+        let judge =
+            Judge::of(&scenario, |header| _ = header.keep.insert("r0/t3".into(), vec![partial.into()]));
+        let broken = |count| {
+            let (up, flood) = (Instant::now(), judge.facts(&["flood"]));
+            let orphans = flood.iter().filter(|&fact| judge.script.catalog[fact].is_revocation());
+            let mut taker = judge.side(0, &["flooder revoked"], &[], up);
+            taker.gain(up, orphans.take(count).collect());
+            let sides = [taker, judge.side(1, &["flooder revoked", "flood"], &[], up)];
+            Observation::new(&judge.script, sides, call(up, Claim::Cut)).broken_promises()
+        };
+        assert_eq!(broken(most), [""; 0]);
+        assert!(broken(most + 1).concat().contains("d0 took 1 revocations"));
+    }
+}
+
+#[test]
 fn from_a_refused_peer_it_takes_the_revocation_of_a_cut_off_key_and_none_of_an_unknown_one() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "listener revoked"]);
     assert_eq!(judge.broken([&common, &["d5 revoked"]], &["d5 revoked"]), "");

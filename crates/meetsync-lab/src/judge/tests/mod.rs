@@ -50,8 +50,12 @@ impl Judge {
     }
 
     fn with(change: impl FnOnce(&mut Header)) -> Self {
+        Self::of(SCENARIO, change)
+    }
+
+    fn of(scenario: &str, change: impl FnOnce(&mut Header)) -> Self {
         let cache = TempDir::new().unwrap();
-        let mut scenario = Scenario::parse(SCENARIO).unwrap();
+        let mut scenario = Scenario::parse(scenario).unwrap();
         change(&mut scenario.header);
         let mut script = Script::outline(&scenario, 1.0).unwrap();
         script.sign(&Cache::at(cache.path()).unwrap(), None).unwrap();
