@@ -908,5 +908,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8901](bug-8901-a-team-word-outlives-its-witnesss-later-word.md) | A team word outlived what its witness said later | fixed |
 | [8902](bug-8902-a-full-subtree-stops-teams-with-many-admins.md) | A subtree that is full at the witness stopped every team with over 256 admins | fixed |
 | [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
+| [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | open (stall) |
 
 <!-- to here -->

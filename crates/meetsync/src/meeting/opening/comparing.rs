@@ -16,7 +16,7 @@ use crate::meeting::stages::Stage;
 use crate::meeting::{Host, Meeting, Result};
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{Item, Position, Tally, View};
+use crate::store::{Item, KeyFilter, Position, Tally, View};
 
 /// The most guesses that are put to the sketch while going further back.
 const MOST_GUESSES: usize = 16;
@@ -84,7 +84,9 @@ impl Announced {
 impl Summary {
     pub fn of(announcement: &Announcement) -> Option<Self> {
         let sketch = Sketch::from_bytes(&announcement.cells).filter(|it| it.cells() == ANNOUNCED_CELLS)?;
-        Some(Self { count: announcement.count, sketch, tally: announcement.tally })
+        // Only the counts decide which side is behind.
+        let tally = announcement.tally.map(|tally| Tally { filter: KeyFilter::EMPTY, ..tally });
+        Some(Self { count: announcement.count, sketch, tally })
     }
 
     pub fn compare(&self, view: &View, mine: &mut Announced) -> Result<Comparison> {
@@ -117,7 +119,9 @@ impl Summary {
             _ if surplus > ANNOUNCED_CELLS as i64 => 2 * surplus as usize,
             _ => 0,
         };
-        if surplus > most as i64 || -surplus > ANNOUNCED_CELLS as i64 {
+        // A burst's admins may cut off more marks than it adds. Restoring those must cost no more than a few times the burst.
+        let most_cut_off = (ANNOUNCED_CELLS + 4 * furthest).min(most);
+        if surplus > most as i64 || -surplus > most_cut_off as i64 {
             return Ok(None);
         }
         let theirs = their_news.iter().unique().map(|key| Ok(Step::of(view, *key, 0)?.mark));

@@ -18,7 +18,7 @@ use crate::meeting::transfer::{Groups, Packed, Packer, Unpacker};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{self, Position, Record, Tally, View};
+use crate::store::{self, KeyFilter, Position, Record, Tally, View};
 use crate::trust::Standing;
 
 /// The size of a usual revocation whose date is close to that of the one before.
@@ -30,6 +30,7 @@ pub struct Announced {
     pub(super) keys: Vec<Key>,
     pub(super) count: u32,
     pub(super) tally: Option<Tally>,
+    pub(super) has_pushed_by_tally: bool,
     pub(super) log_end: Position,
     pub(super) prepared: Option<Prepared>,
 }
@@ -39,15 +40,27 @@ pub fn announce(view: &View) -> store::Result<(Announcement, Announced)> {
     let marks = Tier::RevokedMembers.span();
     let count = view.sum(&marks, &Counts::default())?.count.try_into().unwrap_or(u32::MAX);
     let cells = view.sum(&marks, &Sketch::empty(ANNOUNCED_CELLS))?.to_bytes().into();
-    // Five revocations of unusual size leave no room for the tally. It matters more than the fifth only beside a flood.
+    // Five revocations of unusual size leave no room for the tally. It matters more than the fifth only beside a flood,
+    // and there so does its filter.
     let beside_tally = PADDED_ANNOUNCEMENT_BYTES - size_without_revocations(count);
-    let tally = view.tally();
-    let room =
-        if tally.is_some_and(|tally| tally.is_flooded) { beside_tally } else { ANNOUNCED_REVOCATIONS_BYTES };
+    let (tally, mut filter) = (view.tally(), KeyFilter::EMPTY);
+    let room = match tally.filter(|tally| tally.is_flooded) {
+        Some(tally) => {
+            view.tallied_keys(tally.since, view.end())
+                .try_for_each(|key| key.map(|key| filter.insert(&key)))?;
+            beside_tally - if filter == KeyFilter::EMPTY { 0 } else { KeyFilter::BYTES }
+        }
+        None => ANNOUNCED_REVOCATIONS_BYTES,
+    };
     let (latest, keys) = pack(view, view.recently_revoked()?, room)?;
     let tally = tally.filter(|_| latest.len() <= beside_tally);
-    let announcement = Announcement { latest: latest.into(), count, cells, tally };
-    Ok((announcement, Announced { keys, count, tally, log_end: view.end(), prepared: None }))
+    let announcement = Announcement {
+        latest: latest.into(),
+        count,
+        cells,
+        tally: tally.map(|tally| Tally { filter, ..tally }),
+    };
+    Ok((announcement, Announced { keys, count, tally, log_end: view.end(), ..Announced::default() }))
 }
 
 /// The message's number, two lengths, the `count`, the sketch and the tally.

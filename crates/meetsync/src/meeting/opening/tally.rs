@@ -1,29 +1,83 @@
-//! The encoding of the tally behind an announcement's sketch. Earlier releases ignore it, and send only zeros there.
+//! The tally behind an announcement's sketch: its encoding, and the revocations that it calls for at once. Earlier
+//! releases ignore it, and send only zeros there.
 
+use itertools::Itertools;
 use serde::de::{SeqAccess, Visitor};
-use serde::{Deserializer, Serialize, Serializer};
+use serde::ser::SerializeTuple;
+use serde::{Deserializer, Serializer};
 
-use crate::fact::Date;
-use crate::store::Tally;
+use super::eager::{self, Announced};
+use crate::fact::{Date, Key};
+use crate::meeting::limits::{
+    ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, PUSHED_BY_TALLY, SLOW_OPENING,
+};
+use crate::meeting::message::{Announcement, Message};
+use crate::meeting::stages::Stage;
+use crate::meeting::{Host, Meeting, Result};
+use crate::store::{self, KeyFilter, Tally, View};
 
 /// A tag, the two counts and the date.
 pub const BYTES: usize = 7;
 const CALM: u8 = 1;
 const FLOODED: u8 = 2;
 
-/// No tally takes no byte.
-pub fn serialize<S: Serializer>(tally: &Option<Tally>, serializer: S) -> Result<S::Ok, S::Error> {
-    match tally {
-        Some(Tally { since, count, crowded, is_flooded }) => {
-            (if *is_flooded { FLOODED } else { CALM }, count, crowded, since.to_be_bytes())
-                .serialize(serializer)
+impl Meeting {
+    /// Beside a flood the sketch takes long to fail, so the first revocations that the peer's tally calls for go ahead of the
+    /// reply. Like announced ones, they wait for no commit. Returns whether there are any.
+    pub(in crate::meeting) fn push_by_tally(&mut self, host: &Host) -> Result<bool> {
+        let (Stage::Exchanging(_), Some(mine), Some(theirs)) =
+            (&self.stage, &mut self.announced, &self.unanswered)
+        else {
+            return Ok(false);
+        };
+        if !self.channel.is_live() || std::mem::replace(&mut mine.has_pushed_by_tally, true) {
+            return Ok(false);
         }
-        None => serializer.serialize_unit(),
+        let view = host.view()?;
+        let keys = lacked_keys(&view, mine, theirs)?;
+        // One message is one commit, but a slow link may be cut before all of it has crossed.
+        let is_slow = host.now.saturating_sub(self.timeouts.started()) >= SLOW_OPENING;
+        for keys in keys.chunks(if is_slow { EAGER_REVOCATIONS } else { PUSHED_BY_TALLY }) {
+            let (packed, keys) =
+                eager::pack(&view, keys.iter().copied(), 2 * PUSHED_BY_TALLY * EAGER_BYTES_EACH)?;
+            mine.keys.extend(keys);
+            self.outgoing.extend((!packed.is_empty()).then(|| Message::Latest(packed.into())));
+        }
+        Ok(!keys.is_empty())
     }
 }
 
+/// Some that the peer probably lacks, and that were not announced: those that its filter lacks, or without one as many of
+/// the latest as this side counts more.
+fn lacked_keys(view: &View, mine: &Announced, theirs: &Announcement) -> store::Result<Vec<Key>> {
+    let Some((own, their)) = mine.tally.zip(theirs.tally) else { return Ok(Vec::new()) };
+    let may_decode = mine.count.abs_diff(theirs.count) as usize <= ANNOUNCED_CELLS;
+    let candidates = match their.filter {
+        KeyFilter::EMPTY if may_decode || !(own.is_flooded || their.is_flooded) => 0,
+        KeyFilter::EMPTY => view.revoked_beyond(Tally { crowded: u8::MAX, ..their }, mine.log_end).len(),
+        _ => usize::from(u8::MAX),
+    };
+    let keys = view.tallied_keys(their.since, mine.log_end).take(candidates);
+    keys.filter_ok(|key| !their.filter.may_have(key) && !mine.keys.contains(key))
+        .take(PUSHED_BY_TALLY)
+        .collect()
+}
+
+/// Neither a missing tally nor an empty filter takes a byte.
+pub fn serialize<S: Serializer>(tally: &Option<Tally>, serializer: S) -> Result<S::Ok, S::Error> {
+    let Some(Tally { since, count, crowded, is_flooded, filter }) = *tally else {
+        return serializer.serialize_unit();
+    };
+    let mut bytes = vec![if is_flooded { FLOODED } else { CALM }, count, crowded];
+    bytes.extend(since.to_be_bytes());
+    bytes.extend((filter != KeyFilter::EMPTY).then_some(filter.0).iter().flatten());
+    let mut tuple = serializer.serialize_tuple(bytes.len())?;
+    bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+    tuple.end()
+}
+
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Tally>, D::Error> {
-    deserializer.deserialize_tuple(BYTES, RemainingBytes)
+    deserializer.deserialize_tuple(BYTES + KeyFilter::BYTES, RemainingBytes)
 }
 
 /// An announcement without a tally may end anywhere in those bytes.
@@ -38,11 +92,12 @@ impl<'de> Visitor<'de> for RemainingBytes {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut bytes: A) -> Result<Self::Value, A::Error> {
         Ok(match Vec::<u8>::from_iter(std::iter::from_fn(|| bytes.next_element().ok()?))[..] {
-            [tag @ (CALM | FLOODED), count, crowded, a, b, c, d] => Some(Tally {
+            [tag @ (CALM | FLOODED), count, crowded, a, b, c, d, ref filter @ ..] => Some(Tally {
                 since: Date::from_be_bytes([a, b, c, d]),
                 count,
                 crowded,
                 is_flooded: tag == FLOODED,
+                filter: filter.try_into().map(KeyFilter).unwrap_or_default(),
             }),
             _ => None,
         })
@@ -52,11 +107,16 @@ impl<'de> Visitor<'de> for RemainingBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::meeting::message::Announcement;
 
     #[test]
     fn a_tally_follows_the_cells_and_neither_padding_nor_a_part_of_one_is_read_as_one() {
-        let tally = Some(Tally { since: 0x0a0b_0c0d, count: 32, crowded: 200, is_flooded: true });
+        let tally = Some(Tally {
+            since: 0x0a0b_0c0d,
+            count: 32,
+            crowded: 200,
+            is_flooded: true,
+            filter: KeyFilter::EMPTY,
+        });
         let announcement =
             Announcement { latest: Default::default(), count: 9, cells: vec![7].into(), tally };
         let bytes = postcard::to_stdvec(&announcement).unwrap();
@@ -66,5 +126,11 @@ mod tests {
         assert_eq!(read(&[&bytes[..], &padding].concat()), tally);
         assert_eq!(read(&[earlier, &padding].concat()), None);
         assert!((earlier.len()..bytes.len()).all(|end| read(&bytes[..end]).is_none()));
+
+        let filtered = tally.map(|tally| Tally { filter: KeyFilter([5; KeyFilter::BYTES]), ..tally });
+        let longer = postcard::to_stdvec(&Announcement { tally: filtered, ..announcement }).unwrap();
+        assert_eq!(longer, [&bytes[..], &[5; KeyFilter::BYTES]].concat());
+        assert_eq!(read(&[&longer[..], &padding].concat()), filtered);
+        assert_eq!(read(&longer[..longer.len() - 1]), tally);
     }
 }

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::{Date, Key};
-use crate::store::{Position, View};
+use crate::store::{KeyFilter, Position, Result, View};
 
 /// A revocation that lies this close behind its key's enrollment in the log came together with it.
 pub(crate) const TOGETHER_BYTES: Position = 4 << 10;
@@ -87,6 +87,8 @@ pub struct Tally {
     pub crowded: u8,
     /// Many new keys or crowds' keys have lately been revoked. Unless that holds on one side, the sketches do better.
     pub is_flooded: bool,
+    /// The keys that `count` counts. It is empty unless an announcement gives it room, as it does beside a flood.
+    pub filter: KeyFilter,
 }
 
 impl Crowds {
@@ -226,10 +228,17 @@ impl View {
             count: crowds.count(false, since),
             crowded: crowds.count(true, since),
             is_flooded,
+            filter: KeyFilter::EMPTY,
         };
         let since = crowds.tallied(false, 0).map(|entry| entry.date).k_largest(TALLIED).last().unwrap_or(0);
         // Too many may have been signed in that very second.
         [since, since.saturating_add(1)].into_iter().map(tally).find(|tally| tally.count < u8::MAX)
+    }
+
+    /// The keys that a tally with this date counts outside the crowds, the last to arrive `before` that position first.
+    pub(crate) fn tallied_keys(&self, since: Date, before: Position) -> impl Iterator<Item = Result<Key>> {
+        let entries = self.crowds.tallied(false, since).filter(move |entry| entry.at < before);
+        entries.map(|entry| Ok(self.read(entry.at)?.fact.revoked_key())).flatten_ok()
     }
 
     fn is_flooded(&self) -> bool {

@@ -10,6 +10,7 @@ pub(super) mod collisions;
 pub(super) mod crowds;
 pub(super) mod cut_off;
 pub(super) mod heads;
+pub(super) mod key_filter;
 pub(super) mod large_subtrees;
 pub(super) mod latest_decisions;
 pub(super) mod latest_items;

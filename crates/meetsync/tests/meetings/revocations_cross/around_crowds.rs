@@ -6,6 +6,8 @@ use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
+use super::many_at_once::{lose, lost_devices};
+
 /// When a thief enrolls the keys that it revokes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Junk {
@@ -131,4 +133,37 @@ fn table() {
             eprintln!("{flood:?} {row:.2?}");
         }
     }
+}
+
+/// Each case is how many revocations the two sides have that the other lacks.
+fn assert_news_crosses_in_any_order(cases: &[(usize, usize)]) {
+    let net = Network::new();
+    let (enrollments, all) = lost_devices(&net, 100);
+    let known = [enrollments, net.filler(40)].concat();
+    let junk = [5, 6]
+        .map(|team| (0..300).flat_map(|_| <[Fact; 2]>::from(lose(&net, &net.teams[team][0]))).collect_vec());
+    for &(ones, others) in cases {
+        // What the peer lacks is not what came last.
+        let (early, rest) = all.split_at(all.len() - 6 - ones - others);
+        let (news, late) = rest.split_at(ones + others);
+        both_ways(|order| {
+            let pair = [(0, &news[..ones]), (1, &news[ones..])].map(|(side, own)| {
+                net.device(&net.teams[20 + side][3], &[&known, early, own, late, &junk[side]].concat())
+            });
+            let [dialer, listener] = order(pair.each_ref());
+            let has_crossed = || pair.iter().all(|device| count_held(device, news) == news.len());
+            net.meet_until(dialer, listener, 1.5, has_crossed).assert_reached_within(1.95);
+        });
+    }
+}
+
+#[test]
+fn news_on_both_sides_crosses_beside_floods_in_whatever_order_it_came() {
+    assert_news_crosses_in_any_order(&[(3, 0), (6, 6), (12, 12), (15, 4)]);
+}
+
+#[test]
+#[should_panic(expected = "reached at Some(2.0")] // Known issue: bug 9400.
+fn the_takers_second_sketch_does_not_hold_up_a_burst() {
+    assert_news_crosses_in_any_order(&[(25, 0)]);
 }

@@ -54,9 +54,14 @@ fn a_burst_takes_no_longer_if_its_admins_cut_off_earlier_revocations() {
     let others = (0..200).map(|number| lose(&net, &net.teams[10 + number % 10][0]));
     let (others_enrollments, others): (Vec<_>, Vec<_>) = others.unzip();
     let history = [enrollments, others_enrollments, revocations].concat();
-    for (devices, admins, place, round_trips) in
-        [(200, 3, 0, 4.2), (200, 3, 100, 4.2), (200, 8, 150, 4.3), (40, 2, 20, 2.3), (20, 3, 0, 2.2)]
-    {
+    for (devices, admins, place, round_trips) in [
+        (200, 3, 0, 4.2),
+        (200, 3, 100, 4.2),
+        (200, 8, 150, 4.3),
+        (40, 2, 20, 2.3),
+        (20, 3, 0, 2.2),
+        (20, 7, 10, 2.3),
+    ] {
         let admins = (0..admins).map(|team| net.depose(team)).collect_vec();
         let news = [&others[..place], &admins, &others[place..devices]].concat();
         both_ways(|order| {

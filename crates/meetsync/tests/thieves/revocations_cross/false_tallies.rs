@@ -29,8 +29,13 @@ fn no_tally_draws_more_than_a_guess_does_also_after_a_compaction() {
     let victim = net.device(&net.teams[20][4], &[enrollments, net.filler(40), revocations].concat());
     for _ in 0..2 {
         let tallies = iproduct!([0, 1 << 31, u32::MAX], [0, 31, 255], [0, 255]);
-        let tallies =
-            tallies.map(|(since, count, crowded)| Tally { since, count, crowded, is_flooded: true });
+        let tallies = tallies.map(|(since, count, crowded)| Tally {
+            since,
+            count,
+            crowded,
+            is_flooded: true,
+            ..Tally::default()
+        });
         let most = tallies.map(|tally| drawn_by(&net, &victim, tally)).max().unwrap();
         assert!((32..=512).contains(&most), "{most}");
 
