@@ -17,9 +17,13 @@ class AllTheSame(Exception):
 
 def lead(meeting):
     expected = meeting.fingerprint_of_everything(0)
-    meeting.send("Everything", meeting.fingerprint_of_everything(1), meeting.vouches)
+    if meeting.link.is_peer_partial:
+        meeting.send("Keeps", [])
+    else:
+        meeting.send("Everything", meeting.fingerprint_of_everything(1), meeting.vouches)
     try:
-        for tier in TIERS:
+        # Every partial device keeps the first two tiers.
+        for tier in TIERS[:2] if meeting.link.is_peer_partial else TIERS:
             _reconcile(meeting, tier, depth=0)
     except AllTheSame as answer:
         if answer.args != (expected,):
@@ -122,6 +126,8 @@ def _swap(meeting, span, differing, hints):
 def _await(meeting, *names):
     while (message := meeting.step()) is None:
         pass
+    if message[0] == "Everything" and meeting.link.is_peer_partial:
+        return _await(meeting, *names)  # That offer is about the spans that it keeps.
     if message[0] == "Everything":
         raise AllTheSame(message[1])
     if message[0] not in names:

@@ -12,7 +12,7 @@ from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
 VERSIONS = 3, 3
-FULL_MEETINGS = 1
+FULL_MEETINGS, PARTIAL, SUMMED_KEYS = 1, 4, 8
 FIRST_OPTIONAL_MESSAGE = 64
 KNOWN_OPTIONAL = 66, 68, 76
 MAX_PLAINTEXT = 65535 - 16
@@ -46,7 +46,7 @@ class Link:
         # The package forgets this state, and the peer's static key with it, when the handshake ends.
         handshake = self.noise.noise_protocol.handshake_state
         proof = signer.sign(message(Purpose.LINK_KEY, network, bytes(static.public_key)))
-        ours = signer.key + proof + bytes(VERSIONS) + FULL_MEETINGS.to_bytes(4)
+        ours = signer.key + proof + bytes(VERSIONS) + (FULL_MEETINGS | SUMMED_KEYS).to_bytes(4)
         their_handshake = (
             self._open_as_dialer(ours, announcement) if is_dialer else self._open_as_listener(announcement)
         )
@@ -55,6 +55,7 @@ class Link:
         if not is_good(self.peer, message(Purpose.LINK_KEY, network, handshake.rs.public_bytes), theirs.take(64)):
             raise MeetingFailed("the peer did not prove its key; do not trust this address")
         lowest, highest = theirs.take(2)
+        self.is_peer_partial = bool(int.from_bytes(theirs.take(4)) & PARTIAL)
         self.shares_a_version = max(lowest, VERSIONS[0]) <= min(highest, VERSIONS[1])
         self._write_frame(self.noise.encrypt(b"\0") if is_dialer else self.noise.write_message(ours))
         self.salt = meeting_salt(self.noise.get_handshake_hash())

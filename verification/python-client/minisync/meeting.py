@@ -133,6 +133,8 @@ class Meeting:
                 return self.step()  # It only goes ahead of another message.
         elif name == "RevokedIn":
             self._hear_account(*fields)
+        elif name == "Keeps":
+            pass  # This side does not work out which spans those scopes stand for.
         elif name == "Marks":
             pass  # The peer has no room where this side gives accounts, so all that it can say is `Through`.
         elif name in ("Facts", "Latest"):

@@ -38,7 +38,7 @@ HEADS = one_of(
 )
 
 MESSAGE = one_of(
-    {"RevokedIn": 66, "Marks": 68, "Heads": 76},
+    {"RevokedIn": 66, "Marks": 68, "Keeps": 70, "Heads": 76},
     Revocation=[BYTES],
     Bye=[],
     ShowChain=[],
@@ -69,6 +69,7 @@ MESSAGE = one_of(
     LastWords=[one_of(Names=[SHORT_IDS], Want=[SHORT_IDS], Revocations=[BYTES])],
     RevokedIn=[list_of(fields(SUBTREE, SHORT_IDS)), list_of(SUBTREE)],
     Marks=[MARKS],
+    Keeps=[list_of(STRING)],
     Heads=[HEADS],
 )
 

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections import deque
 from contextlib import suppress
-from itertools import groupby
 from typing import TYPE_CHECKING, Any
 
 from blake3 import blake3
 
+from . import sets
 from .facts import read_file, write_file
 from .link import MeetingFailed
 from .reader import Refused
@@ -36,9 +36,7 @@ class Orphans:
 
     def digest(self) -> bytes:
         """Of all the revoked keys."""
-        groups = groupby(sorted(self.store.revocations), key=lambda key: key[0])
-        parts = b"".join(blake3(b"".join(keys)).digest() for _, keys in groups)
-        return blake3(parts, derive_key_context="meetsync 3 revoked keys").digest()
+        return blake3(sets.digest(self.store.revocations), derive_key_context="meetsync 3 sum of revoked keys").digest()
 
     def fingerprint(self) -> bytes:
         return blake3(self.digest(), key=self.meeting.link.salt).digest()[:16]

@@ -19,6 +19,17 @@ def test_equal_stores_agree_at_once(device, meet):
     assert meeting.agreed == [EVERYTHING] and names(meeting) <= {"Announcement", "Everything", "Ask", "Bye"}
 
 
+@pytest.mark.parametrize("meet_as", [call, listen_to], ids=["dialer", "listener"])
+def test_a_partial_device_gets_the_members_and_their_revocations(folder, world, me, meet_as):
+    store = Store(world.charter)
+    for fact in world.facts:
+        store.add(fact)
+    with Device.of(folder / "phone", world.roots[0].signer, [world.charter], keep='["south"]').serving() as phone:
+        meet_as(phone, me.signer, store)
+        standings = [standing(phone, signer(name)) for name in ("ben", "stolen", "cut-off")]
+        assert standings[:2] == ["trusted", "revoked"] and standings[2] != "trusted"
+
+
 def test_the_first_flight_has_our_sums(device, me, store):
     meeting = call(device, me.signer, store)
     assert meeting.heard[0][2:] == announcement(store)[2:]

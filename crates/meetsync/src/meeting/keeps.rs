@@ -92,10 +92,6 @@ impl Keeps {
         self.peers.as_ref()
     }
 
-    pub fn has_heard(&self) -> bool {
-        self.has_heard
-    }
-
     pub fn hear(&mut self, scopes: &[Scope]) -> Result<()> {
         if std::mem::replace(&mut self.has_heard, true) {
             return Err(Failure::OUT_OF_TURN);

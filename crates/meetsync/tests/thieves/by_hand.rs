@@ -58,9 +58,12 @@ pub fn channel_of(thief: &Member, side: Side) -> Channel {
     channel(thief, [7; 32], side, [8; 32])
 }
 
-/// A call by a program from before release 0.1.0.
-pub fn outdated(peer: &Member, side: Side, device: &Device) -> Call {
-    Call::over(channel_of(peer, side).offering(Offer { versions: 3..=3, features: 0 }), side, device)
+/// The feature bits of release 0.1.0, and of the programs before it.
+pub const OUTDATED: [u32; 2] = [Offer::FULL_MEETINGS, 0];
+
+/// A call by a program that offers only those `features`.
+pub fn outdated(peer: &Member, side: Side, device: &Device, features: u32) -> Call {
+    Call::over(channel_of(peer, side).offering(Offer { versions: 3..=3, features }), side, device)
 }
 
 /// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.

@@ -30,7 +30,10 @@ class WithTheEarlierRelease(WithPhone):
             self.revoked += keys[::100]
 
     def assert_all_cross(self, dialer, listener):
-        report = json.loads(dialer.run("--json", "meet", listener.address).stdout)
+        """Each meeting draws anew the revocations that the earlier release is sent."""
+        for _ in range(60):
+            report = json.loads(dialer.run("--json", "meet", listener.address).stdout)
+            self.assertEqual(report["outcome"], "refused")
         self.assertEqual({it.standing(key) for it in (dialer, listener) for key in self.revoked}, {"revoked"}, report)
         return report
 
@@ -38,7 +41,7 @@ class WithTheEarlierRelease(WithPhone):
         self.assert_all_cross(self.root, self.phone)
 
     def test_one_that_is_dialed_does_not_leave_the_phone_waiting(self):
-        self.assertIn("have the peer dial", self.assert_all_cross(self.phone, self.root)["reason"])
+        self.assertIn("only revocations were swapped", self.assert_all_cross(self.phone, self.root)["reason"])
 
 
 if __name__ == "__main__":

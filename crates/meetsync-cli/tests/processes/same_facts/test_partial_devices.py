@@ -97,24 +97,19 @@ class WithTheEarlierRelease(WithPhone):
         self.begin(OldDevice(self, "root"))
         self.phone.serve()
 
-    def test_one_that_dials_brings_all_that_is_kept_and_gains_no_witness_for_the_rest(self):
-        self.root.run("meet", self.phone.address)
-        self.assertTrue(self.phone.ok("status")["confirmed"])
-        self.assert_answers_only_for_north(self.phone)
-        self.root.run("meet", self.phone.address)
-        self.assertEqual(self.allowed(self.root, self.phone, "north/a"), YES)
-        self.assertEqual(self.allowed(self.root, self.tablet, "south/c"), STALE)
-
-    def test_one_that_is_dialed_swaps_admins_devices_and_their_revocations(self):
-        self.root.run("meet", self.phone.address)
-        self.phone.stop()
-        self.sign_roster("north/a", 2)
+    def assert_only_revocations_cross(self, dialer, listener):
         self.root.ok("revoke", self.tablet.key, "--yes")
-        report = json.loads(self.phone.serve().run("--json", "meet", self.root.address).stdout)
-        self.assertIn("have the peer dial", report["reason"])
-        self.assertEqual(self.phone.run("check", self.tablet.key).returncode, NO)
-        self.assertEqual(self.phone.run("check", self.root.key).returncode, YES)
+        self.assertEqual(json.loads(dialer.run("--json", "meet", listener.address).stdout)["outcome"], "refused")
+        self.assertEqual(self.phone.standing(self.tablet.key), "revoked")
+        self.assertFalse(self.phone.ok("status")["confirmed"])
         self.assertEqual(self.allowed(self.phone, self.phone, "north/a"), STALE)
+        self.assertEqual(self.allowed(self.root, self.phone, "north/a"), STALE)
+
+    def test_one_that_dials_only_swaps_revocations(self):
+        self.assert_only_revocations_cross(self.root, self.phone)
+
+    def test_one_that_is_dialed_only_swaps_revocations(self):
+        self.assert_only_revocations_cross(self.phone, self.root)
 
 
 if __name__ == "__main__":

@@ -115,6 +115,6 @@ fn with_keys(mut bytes: Vec<u8>, keys: &[Key]) -> Vec<u8> {
 fn snapshot_message(facts: &View) -> store::Result<Vec<u8>> {
     let mut contents = blake3::Hasher::new_derive_key("meetsync 3 snapshot");
     contents.update(&facts.sum(&address::everything(), &Digest::default())?.to_bytes());
-    facts.visit_revoked(0..=u8::MAX, |key| _ = contents.update(&key.0))?;
+    facts.visit_revoked(|key| _ = contents.update(&key.0))?;
     Ok(Purpose::Snapshot.message(facts.network(), contents.finalize().as_bytes()))
 }

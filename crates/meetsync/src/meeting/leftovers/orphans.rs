@@ -207,7 +207,7 @@ impl OrphanSwap {
     /// Whether the peer is known to have held no revocation at link-up that this side lacks. `Same` after a round does
     /// not show that: it only says that no further round follows.
     pub fn has_all_of_peers(&self) -> bool {
-        self.is_needless && self.rounds == 0 && self.keys_digest.covers_every_revocation()
+        self.is_needless && self.rounds == 0
     }
 
     pub fn has_begun(&self) -> bool {
@@ -455,7 +455,7 @@ impl OrphanSwap {
     }
 
     fn fingerprint(&self, host: &Host) -> Result<Fingerprint> {
-        Ok(self.salted(&self.keys_digest.of(host, &host.view()?)?))
+        Ok(self.salted(&self.keys_digest.of(&host.view()?)))
     }
 
     fn salted(&self, digest: &[u8; 32]) -> Fingerprint {

@@ -75,7 +75,8 @@ impl Offer {
     pub const UNREADABLE: u32 = 1 << 1;
     /// The sender keeps only some scopes, and will say which.
     pub const PARTIAL: u32 = 1 << 2;
-    /// The sender can compare the revoked keys by their sum.
+    /// The sender compares the revoked keys by their sum, and knows partial devices. Without it, only revocations are
+    /// swapped.
     pub const SUMMED_KEYS: u32 = 1 << 3;
     /// The sender answers a sketch that leaves out crowds with one of its own.
     pub const CROWDS_APART: u32 = 1 << 5;
@@ -89,6 +90,8 @@ impl Offer {
     /// The sender is partial, and never keeps the whole subtree of a root.
     pub const KEEPS_NARROWLY: u32 = 1 << 11;
 
+    /// What a full meeting needs. Release 0.2.0 is the first that offers both.
+    const REQUIRED: u32 = Self::FULL_MEETINGS | Self::SUMMED_KEYS;
     const FEATURE_BITS: u32 = 12;
 
     /// The usual offer, from a program of that build.
@@ -261,8 +264,13 @@ impl Channel {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features == Offer::UNREADABLE)
     }
 
-    pub fn is_peer_outdated(&self) -> bool {
+    /// Whether the peer exchanges facts with nobody, so that its refusal says nothing about this device.
+    pub(in crate::meeting) fn does_peer_refuse_all(&self) -> bool {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::FULL_MEETINGS == 0)
+    }
+
+    pub fn is_peer_outdated(&self) -> bool {
+        self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::REQUIRED != Offer::REQUIRED)
     }
 
     pub(in crate::meeting) fn is_peer_partial(&self) -> bool {

@@ -57,8 +57,6 @@ pub struct ExchangeContext<'a> {
     pub is_probing: bool,
     /// Subtrees are left out for their late facts, and may be taken up again.
     pub may_take_up: bool,
-    /// The peer has said what it keeps.
-    pub has_heard_keeps: bool,
     /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
     /// questions are answered.
     pub has_revocations_to_send: bool,
@@ -176,11 +174,6 @@ impl Reconciler {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
     }
 
-    /// Whether this is a partial follower whose leader knows no such devices, and would wait for an answer for ever.
-    pub fn is_asked_too_much(&self) -> bool {
-        matches!(self, Self::Follower(follower) if follower.is_asked_too_much)
-    }
-
     /// Whether this is a partial follower that has put off questions about what it does not keep.
     pub fn has_put_off(&self) -> bool {
         matches!(self, Self::Follower(follower) if follower.putting_off.has_begun())
@@ -233,12 +226,6 @@ impl ExchangeContext<'_> {
 
     fn vouches_for(&self, view: &View) -> bool {
         self.parameters.vouches_for(self.host, view)
-    }
-
-    /// Whether the peer would take this side's word on `span` for scopes that this side does not keep.
-    fn would_mislead(&self, span: &Span) -> store::Result<bool> {
-        let keep = self.host.ledger.store().keep().filter(|_| !self.parameters.peer_knows_keep());
-        keep.map_or(Ok(false), |keep| self.host.ledger.trust()?.is_beyond_scopes(keep, span))
     }
 
     /// The bytes of facts that have crossed in either direction, whatever became of them.

@@ -33,7 +33,7 @@ impl Summary {
             };
             postcard::to_stdvec(&(orphans, &spans)).expect("any list of bytes can be packed")
         } else {
-            parameters.keys_digest.of(context.host, &view)?.to_vec()
+            parameters.keys_digest.of(&view).to_vec()
         };
         let (mut digest, mut items) = (Digest::default(), 0);
         for span in &spans {

@@ -3,6 +3,7 @@
 
 mod fetching;
 pub(super) mod last_words;
+pub(super) mod outdated;
 pub(super) mod refusing;
 pub(super) mod salvage;
 pub(super) mod unreadable;

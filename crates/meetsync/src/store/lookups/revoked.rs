@@ -24,21 +24,12 @@ impl View {
         Ok(record.is_excess || self.first_enrollment(key)?.is_none_or(|link| record.at < link.at))
     }
 
-    /// Visits the revoked keys that begin with one of `first_bytes`. Both are in ascending order.
-    pub fn visit_revoked(
-        &self,
-        first_bytes: impl IntoIterator<Item = u8>,
-        mut visit: impl FnMut(Key),
-    ) -> Result<()> {
+    /// Visits the revoked keys in ascending order.
+    pub fn visit_revoked(&self, mut visit: impl FnMut(Key)) -> Result<()> {
         let mut scan = self.index.scan(&schema::revocations())?;
-        for first in first_bytes {
-            scan.skip_to(&schema::revocations().starting_with(&[first]))?;
-            while let Some(key) = scan.rest().and_then(|(key, _)| key.first_chunk().copied())
-                && key[0] == first
-            {
-                visit(Key(key));
-                scan.advance()?;
-            }
+        while let Some(key) = scan.rest().and_then(|(key, _)| key.first_chunk().copied()) {
+            visit(Key(key));
+            scan.advance()?;
         }
         Ok(())
     }

@@ -138,7 +138,7 @@ fn a_leader_repeats_a_first_question_once_and_no_other() {
     }
 }
 
-/// Release 0.1.0 puts off any three, although a partial leader begins with only one.
+/// A follower may put off any three, although a partial leader begins with only one.
 #[test]
 fn a_partial_leader_repeats_three_questions_too() {
     let net = Network::new();

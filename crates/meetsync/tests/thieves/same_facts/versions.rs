@@ -1,13 +1,13 @@
 //! Peers of other releases.
 
-use meetsync::fact::{Body, Fact};
+use meetsync::fact::{Body, Fact, Role};
 use meetsync::meeting::wire::{Message, Offer};
 use meetsync::{Allowances, Device, Outcome, Settings, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, outdated, raw};
+use crate::by_hand::{Call, OUTDATED, assert_ended_because, channel_of, last_words, outdated, raw};
 
 /// One release cannot be both ends, so each device meets the other's key on a channel that offers only a later
 /// version, and gets the other's very messages.
@@ -43,13 +43,13 @@ fn with_no_version_in_common_revocations_are_swapped_and_both_say_why() {
 }
 
 #[test]
-fn a_peer_from_before_the_release_only_swaps_revocations() {
-    for side in [Side::Dialer, Side::Listener] {
+fn a_peer_from_before_release_0_2_0_only_swaps_revocations() {
+    for (side, features) in itertools::iproduct!([Side::Dialer, Side::Listener], OUTDATED) {
         let net = Network::new();
         let (thefts, ordinary) =
             (Vec::from_iter((5..20).map(|team| net.depose(team))), net.filler_in(0..3, 5));
         let device = net.device(&net.teams[20][4], &thefts);
-        let mut call = outdated(&net.teams[21][4], side, &device);
+        let mut call = outdated(&net.teams[21][4], side, &device, features);
         call.say([raw(&ordinary), last_words(&net.depose(3))]).listen();
         let [Message::Announcement(_), latest @ .., Message::Refuse { listening: true, .. }] =
             &call.heard[..]
@@ -69,6 +69,26 @@ fn a_peer_from_before_the_release_only_swaps_revocations() {
         assert!(is_revoked(&device, &net.teams[3][0]));
         assert_eq!(count_held(&device, &ordinary), 0);
     }
+}
+
+/// Such a peer does not say which it lacks, and one meeting has room for 224.
+#[test]
+fn repeated_meetings_with_release_0_1_0_bring_it_every_revocation() {
+    let net = Network::new();
+    let admin = &net.teams[3][0];
+    let lost = Vec::from_iter((0..500).map(|_| net.enroll(admin, Role::Device)));
+    let mut unsent = Vec::from_iter(lost.iter().map(|member| net.revoke(admin, member)));
+    // The last hundred are orphans.
+    let enrollments = Vec::from_iter(lost[..400].iter().map(Member::enrollment));
+    let device = net.device(&net.teams[20][4], &[enrollments, unsent.clone()].concat());
+    for _ in 0..50 {
+        for said in &outdated(&net.teams[21][4], Side::Dialer, &device, OUTDATED[0]).listen().heard {
+            if let Message::Latest(packed) = said {
+                unsent.retain(|fact| !packed.windows(64).any(|bytes| bytes == fact.signature().0));
+            }
+        }
+    }
+    assert_eq!(unsent.len(), 0);
 }
 
 #[test]

@@ -61,7 +61,7 @@ fn a_peer_that_gives_none_leaves_no_wait_and_an_outdated_one_fills_nothing() {
         };
         let (peer, subkeys) = (&net.teams[3][3], full.subkeys(4));
         let mut call =
-            if is_outdated { outdated(peer, Side::Listener, &device) } else { call(peer, &device) };
+            if is_outdated { outdated(peer, Side::Listener, &device, 0) } else { call(peer, &device) };
         call.say([raw(&subkeys)]);
         assert_eq!(count_held(&device, &subkeys) == 0, is_outdated);
         assert_eq!(call.session.report().outcome == Outcome::Refused, is_outdated);
@@ -134,7 +134,7 @@ fn a_full_carrier_from_before_the_release_is_no_witness_and_hands_over_revocatio
     for side in [Side::Dialer, Side::Listener] {
         let net = Network::new();
         let ([admin, tablet, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
-        let mut call = outdated(&net.teams[3][3], side, &device);
+        let mut call = outdated(&net.teams[3][3], side, &device, 0);
         let full = || List(vec![subtree_of(admin)]);
         let span = WireSpan::of(&address::everything());
         call.say([

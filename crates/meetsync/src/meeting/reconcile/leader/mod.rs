@@ -506,7 +506,7 @@ impl Leader {
         span: Span,
         [could, peer_vouches]: [bool; 2],
     ) -> Result<()> {
-        let vouches = could && context.host.vouches_for(&context.view()?) && !context.would_mislead(&span)?;
+        let vouches = could && context.host.vouches_for(&context.view()?);
         self.say(Message::Agreed { span: WireSpan::of(&span), vouches });
         self.actions.push(Action::Agree { span, peer_vouches });
         Ok(())

@@ -1,7 +1,7 @@
 //! Version 3 of the protocol, as the first release speaks it.
 //!
 //! `wire-3.json` was written once, and is never to be edited or made again. Nor may `old_peer` learn anything that
-//! release 0.1.0 does not know.
+//! release 0.2.0 does not know.
 //! If a test here fails, the change would part this release from those in the field. What `docs/protocol.md` lists
 //! under "What this implementation chooses" can change without any of them failing.
 

@@ -1,8 +1,8 @@
-//! Meetings with the program of release 0.1.0, replayed from the bytes that it sent.
+//! Meetings with the programs of releases 0.1.0 and 0.2.0, replayed from the bytes that they sent.
 //!
 //! The device's randomness is fixed, so the handshake gives the keys and the salt of the recording. A recording holds
 //! only while the device asks what it asked then. If a change of its choices breaks one, record them again with that
-//! same program, which checks the meetings as it goes: `RELEASED=path cargo test record_meetings -- --ignored`.
+//! same program, which checks the meetings as it goes: `RELEASED=path cargo test record_0_2_0 -- --ignored`.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -18,9 +18,19 @@ use meetsync::{Allowances, Device, Outcome, Platform, Session, Settings, Side};
 use meetsync_testkit::network::{count_held, give, open_caught_up};
 use meetsync_testkit::{VirtualClock, roots};
 
-const FILE: &str = "meetings-0.1.0.json";
 /// A tablet's allowance, on the side that is full. It takes about ten subkeys.
 const SMALL_ALLOWANCE: u64 = 5000;
+
+#[derive(Clone, Copy)]
+struct Release {
+    file: &'static str,
+    gets_full_meetings: bool,
+}
+
+/// Commit `867e3b94`.
+const RELEASE_0_1_0: Release = Release { file: "meetings-0.1.0.json", gets_full_meetings: false };
+/// Commit `077a285c`.
+const RELEASE_0_2_0: Release = Release { file: "meetings-0.2.0.json", gets_full_meetings: true };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Story {
@@ -42,6 +52,7 @@ impl Entropy for Fixed {
 
 struct Scene {
     name: String,
+    release: Release,
     story: Story,
     side: Side,
     device: Device,
@@ -50,9 +61,9 @@ struct Scene {
     due: Vec<Fact>,
 }
 
-fn scenes() -> impl Iterator<Item = Scene> {
+fn scenes(release: Release) -> impl Iterator<Item = Scene> {
     let stories = [Story::Same, Story::Differing, Story::FullHere, Story::FullAtPeer];
-    iproduct!(stories, [Side::Dialer, Side::Listener]).map(|(story, side)| {
+    iproduct!(stories, [Side::Dialer, Side::Listener]).map(move |(story, side)| {
         let [root, ..] = roots();
         let [tablet, other, stolen, lost, unknown, unheard] =
             ["tablet", "other", "stolen", "lost", "unknown", "unheard"]
@@ -69,7 +80,8 @@ fn scenes() -> impl Iterator<Item = Scene> {
             Story::FullHere => [vec![root.revoke(&unknown)], flood],
             Story::FullAtPeer => [flood, vec![root.revoke(&unheard)]],
         };
-        let is_due = |fact: &&Fact| story == Story::Differing || fact.as_revocation().is_some();
+        let is_all_due = story == Story::Differing && release.gets_full_meetings;
+        let is_due = |fact: &&Fact| is_all_due || fact.as_revocation().is_some();
         let due = own.iter().chain(&peers).filter(is_due).cloned().collect();
         let platform = Platform {
             clock: Arc::new(VirtualClock::default()),
@@ -84,13 +96,15 @@ fn scenes() -> impl Iterator<Item = Scene> {
             open_caught_up(platform, &root, root.identity(), Settings { allowances, ..Settings::default() });
         give(&device, &[&members[..], &own].concat());
         let peers_facts = [&members[..], &peers].concat();
-        Scene { name: format!("{story:?}, as the {side:?}"), story, side, device, peers_facts, due }
+        Scene { name: format!("{story:?}, as the {side:?}"), release, story, side, device, peers_facts, due }
     })
 }
 
 impl Scene {
     fn outcome(&self) -> Outcome {
-        if matches!(self.story, Story::Same | Story::Differing) {
+        if !self.release.gets_full_meetings {
+            Outcome::Refused
+        } else if matches!(self.story, Story::Same | Story::Differing) {
             Outcome::Complete
         } else {
             Outcome::Partial
@@ -102,14 +116,24 @@ impl Scene {
         let report = session.finish();
         assert_eq!(report.outcome, self.outcome(), "{}: {report:?}", self.name);
         assert_eq!(count_held(&self.device, &self.due), self.due.len(), "{}", self.name);
+        assert!(self.release.gets_full_meetings || !report.witnessed, "{}", self.name);
     }
 }
 
 #[test]
-fn release_0_1_0_gets_a_full_meeting_in_either_role() {
+fn release_0_1_0_swaps_revocations_in_either_role() {
+    replay(RELEASE_0_1_0);
+}
+
+#[test]
+fn release_0_2_0_gets_a_full_meeting_in_either_role() {
+    replay(RELEASE_0_2_0);
+}
+
+fn replay(release: Release) {
     let recorded: BTreeMap<String, Vec<String>> =
-        serde_json::from_slice(&std::fs::read(super::super::path_of(FILE)).unwrap()).unwrap();
-    for scene in scenes() {
+        serde_json::from_slice(&std::fs::read(super::super::path_of(release.file)).unwrap()).unwrap();
+    for scene in scenes(release) {
         let mut session = scene.device.meet(scene.side).unwrap();
         while session.transmit().is_some() {}
         for flight in &recorded[&scene.name] {
@@ -122,10 +146,21 @@ fn release_0_1_0_gets_a_full_meeting_in_either_role() {
 
 #[test]
 #[ignore = "needs the program of release 0.1.0"]
-fn record_meetings() {
-    let recorded: BTreeMap<_, _> = scenes().map(|scene| (scene.name.clone(), record(&scene))).collect();
+fn record_0_1_0() {
+    record_meetings(RELEASE_0_1_0);
+}
+
+#[test]
+#[ignore = "needs the program of release 0.2.0"]
+fn record_0_2_0() {
+    record_meetings(RELEASE_0_2_0);
+}
+
+fn record_meetings(release: Release) {
+    let recorded: BTreeMap<_, _> =
+        scenes(release).map(|scene| (scene.name.clone(), record(&scene))).collect();
     let text = serde_json::to_string_pretty(&recorded).unwrap() + "\n";
-    std::fs::write(super::super::path_of(FILE), text).unwrap();
+    std::fs::write(super::super::path_of(release.file), text).unwrap();
 }
 
 fn record(scene: &Scene) -> Vec<String> {

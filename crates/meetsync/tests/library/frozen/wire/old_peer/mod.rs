@@ -1,4 +1,4 @@
-//! A peer of release 0.1.0, for the rules whose meaning is not in the bytes: hints and `Want`, `cells_to_come`,
+//! A peer with the least features that a full meeting needs, for the rules whose meaning is not in the bytes: hints and `Want`, `cells_to_come`,
 //! `AskAgain`, `Revoked` and `Everything`.
 //!
 //! A recording would also freeze what today's device chooses to ask and to hint. So this peer answers by the rules of
@@ -22,7 +22,7 @@ use meetsync_testkit::{Member, key, roots};
 use super::{channel, encode};
 use crate::support::Phone;
 
-const RELEASED: Offer = Offer { versions: 3..=3, features: 1 };
+const RELEASED: Offer = Offer { versions: 3..=3, features: 0b1001 };
 
 type Short = [u8; 8];
 
@@ -216,10 +216,19 @@ impl OldPeer {
     /// For `Everything`: 1 from the leader, and 0 from the follower.
     fn fingerprint_of_all(&self, sender: u8) -> [u8; 16] {
         let held = self.facts.iter().filter(|fact| self.store.fact(&fact.id()).unwrap().is_some());
-        let keys = held.filter_map(Fact::revoked_key).map(|key| key.0).sorted().collect_vec();
-        let parts =
-            keys.chunk_by(|a, b| a[0] == b[0]).flat_map(|part| *blake3::hash(part.as_flattened()).as_bytes());
-        let revoked = blake3::derive_key("meetsync 3 revoked keys", &parts.collect_vec());
+        let mut sum = [0_u16; 1024];
+        for key in held.filter_map(Fact::revoked_key) {
+            let mut lanes = [0; 2048];
+            blake3::Hasher::new_keyed(b"meetsync 1: element of a set....")
+                .update(&key.0)
+                .finalize_xof()
+                .fill(&mut lanes);
+            for (total, lane) in sum.iter_mut().zip(lanes.as_chunks().0) {
+                *total = total.wrapping_add(u16::from_le_bytes(*lane));
+            }
+        }
+        let revoked =
+            blake3::derive_key("meetsync 3 sum of revoked keys", sum.map(u16::to_le_bytes).as_flattened());
         let salt = blake3::keyed_hash(&self.link.channel.salt(), &[&[sender][..], &revoked].concat());
         self.sum(&address::everything(), Digest::default()).fingerprint(salt.as_bytes())
     }
