@@ -6,7 +6,7 @@
 //! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
 //!
 //! `committing` orders their syncs. `declined` sends home what a commit has not taken, and `hosting` joins the home to the
-//! ledger. `migration` reads the files in which earlier releases kept revocations, and `moving` takes the second copy to
+//! ledger. `taking_over` sends home those that earlier releases kept elsewhere, and `moving` takes the second copy to
 //! another folder.
 
 mod circumstances;
@@ -14,18 +14,17 @@ pub(crate) mod committing;
 mod declined;
 mod home;
 mod hosting;
-mod migration;
 mod moving;
 mod seals;
 mod second_copy;
+mod taking_over;
 
 pub(crate) use circumstances::Circumstances;
 pub use home::Unpack;
 pub use home::file::{Carrier, HomeFile, HomeRecord, Label, Loss, NAMES, Name, Origin, REVOCATIONS, Reading};
 pub(crate) use home::{Doubts, Home, STRANGER, Stake};
-pub(crate) use migration::Migration;
-pub(crate) use migration::old_files::{OldFiles, Waiting};
 pub use seals::Seals;
 use seals::file::Seal;
 pub(crate) use second_copy::SecondCopy;
 use second_copy::file::{CopyEntry, CopyFile};
+pub(crate) use taking_over::Migration;

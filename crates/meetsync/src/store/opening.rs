@@ -11,12 +11,12 @@ use super::health::Health;
 use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
-use super::migration::manifests::FIRST_OF_TODAYS_LAYOUT;
 use super::recovery::bad_sectors::BadSectors;
 use super::recovery::damage_note;
 use super::recovery::progress::{Progress, Stage};
+use super::upgrade::EarlierFormat;
 use super::view::View;
-use super::{ManifestCache, STORE_FORMAT, SecondHead, Store, StoreOptions, files};
+use super::{ManifestCache, SecondHead, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
@@ -24,10 +24,6 @@ use crate::platform::Disk;
 pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durable";
 
 impl Store {
-    /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
-    /// confirmed this store.
-    pub(crate) const CONFIRMED_AGAIN: &str = "confirmed-again";
-
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens too, so that it can be
     /// repaired. `progress` is called only during a conversion.
     pub fn open(
@@ -46,8 +42,7 @@ impl Store {
         let mut empty = Manifest::empty(network, options.new_id);
         empty.coverage.keep = options.keep.clone();
         let read = files::unless_bad_sector(&*disk, MANIFEST, || Manifest::read_with_format(&*disk));
-        let has_earlier_format = matches!(read, Ok((_, ..STORE_FORMAT)));
-        let lacks_home = matches!(read, Ok((_, ..FIRST_OF_TODAYS_LAYOUT)));
+        let earlier_format = EarlierFormat::of(&read);
         let mut manifest = match read {
             Ok((manifest, _)) if manifest.network != network => return Err(StoreError::Foreign),
             Ok((manifest, _)) => manifest,
@@ -59,20 +54,12 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.in_place_of_lost(what),
             Err(error) => return Err(error),
         };
-        let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
-        // A backup from an earlier release has no seal to show this. The sign lasts until the manifest is next written.
-        // The second sign can be a false alarm, so it counts only at the upgrade.
-        let is_copy = match unless_damaged(files::open(&*disk, MANIFEST))? {
-            Some(file) => file.is_copy()? || (is_earlier && file.is_dated_ahead()?),
-            None => false,
-        };
+        let is_copy = manifest.is_copy(&*disk)?;
         if is_copy {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
-        if is_earlier && manifest.caught_up {
-            disk.create(Self::CONFIRMED_AGAIN)?;
-        }
+        manifest.note_earlier_confirmation(&*disk)?;
         if options.has_chosen_keep {
             match manifest.widen(&*disk, options.keep) {
                 Err(StoreError::Full) => tracing::warn!(
@@ -98,13 +85,12 @@ impl Store {
             is_head_due: false.into(),
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
-            has_earlier_format: has_earlier_format.into(),
+            has_earlier_format: earlier_format.is_some().into(),
             on_lost_rosters: Default::default(),
             is_copy,
             other_acknowledgement: None.into(),
         };
-        store.claim_format(&manifest);
-        store.unshare_files(&manifest, lacks_home);
+        store.take_ownership(&manifest, earlier_format);
         let packing =
             Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
         let started = store

@@ -8,9 +8,10 @@ use itertools::Itertools;
 
 use super::packing::{MAX_PACKED_BYTES, PackedRecord};
 use super::record::{MAX_RECORD_BYTES, Record, UncheckedRecord};
-use super::{Log, Position, format_12};
+use super::{Log, Position};
 use crate::store::error::Result;
 use crate::store::files;
+use crate::store::upgrade::format_12;
 
 /// The flags, the form and the length lie within so many bytes, in every format.
 const START_BYTES: usize = 16;

@@ -7,7 +7,6 @@ use itertools::Itertools;
 use super::spare::Layout;
 use crate::fact::{Fact, Key, NetworkId};
 use crate::platform::Disk;
-use crate::revocations::{HomeRecord, Loss, Name, Origin};
 use crate::store::{Result, Subtree, files, unless_damaged};
 
 /// The files, in either folder, that only earlier releases have a use for, and that nothing is taken from.
@@ -18,13 +17,43 @@ const SHELF: &str = "shelf";
 const UNPAID: &str = "unpaid";
 const SECTOR_BYTES: usize = 4096;
 
-/// What the home is to take over.
+/// The first bytes of a revoked key.
+pub type Name = [u8; 8];
+
+/// What the spares hold.
 #[derive(Default, PartialEq)]
 pub struct Waiting {
-    pub records: Vec<HomeRecord>,
+    pub revocations: Vec<Waiter>,
     /// Of the keys whose revocations were dropped.
     pub names: Vec<Name>,
-    pub loss: Loss,
+    pub loss: OldLoss,
+}
+
+/// A revocation in a spare, by the reason for which it waited.
+#[derive(PartialEq)]
+pub enum Waiter {
+    /// It was passed over with its key's enrollment, or declined.
+    Declined(Fact),
+    /// It came while the store could not be read.
+    Unjudged(Fact),
+    /// The store took it and the second copy did not.
+    Uncopied(Fact),
+    FromOperator(Fact),
+    /// Still packed, as it came in an announcement.
+    Announced(Vec<u8>),
+    /// Still packed, as it came in a datagram.
+    Broadcast(Vec<u8>),
+}
+
+/// What the spares say of revocations whose keys are not known.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct OldLoss {
+    /// Some may be gone, so the store must catch up again.
+    pub is_new: bool,
+    /// Some are gone that no witness need have.
+    pub is_alarm: bool,
+    /// The log alone has some.
+    pub is_uncopied: bool,
 }
 
 /// In the store's folder, and in the second if there is one.
@@ -67,7 +96,7 @@ impl OldFiles {
     }
 
     /// The revocations of keys that had no live enrollment, and whether every read succeeded.
-    pub fn read_quiet(&self) -> (Vec<HomeRecord>, bool) {
+    pub fn read_quiet(&self) -> (Vec<Fact>, bool) {
         let mut facts = Vec::new();
         let mut is_all = self.read_shelf(&mut facts).unwrap_or(false);
         for disk in &self.disks {
@@ -78,9 +107,7 @@ impl OldFiles {
             let own = list.into_iter().filter(|(of, _)| *of == self.network).flat_map(|(_, list)| list);
             facts.extend(own.filter_map(|(_, bytes)| Fact::decode(&bytes).ok()));
         }
-        let records =
-            facts.iter().unique_by(|fact| fact.id()).map(|fact| HomeRecord::of(Origin::Quiet(0), fact));
-        (records.collect(), is_all)
+        (facts.into_iter().unique_by(Fact::id).collect(), is_all)
     }
 
     /// It finds the records behind a damaged, a torn or an unreadable one too.

@@ -3,10 +3,10 @@
 //!
 //! They can appear anywhere in the log, since a store that has no room for the conversion keeps them.
 
-use super::Position;
-use super::record::{BadRecord, Form, Record};
 use crate::fact::Fact;
 use crate::store::files::{self, CHECKSUM_BYTES};
+use crate::store::log::Position;
+use crate::store::log::record::{BadRecord, Form, Record};
 
 const HEADER_BYTES: usize = 3 + CHECKSUM_BYTES;
 

@@ -1,4 +1,4 @@
-//! Gives the home the revocations that waited outside the store of an earlier release.
+//! Gives the home the revocations that waited outside the store of an earlier release. `store/upgrade/` reads them.
 //!
 //! Their files stay until all that they hold is durable elsewhere, and every start reads them again until then. So a
 //! crash or a full disk only puts that off.
@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{Loss, OldFiles, Waiting};
+use super::{HomeRecord, Loss, Origin};
 use crate::ingest::Ledger;
-use crate::store::{Result, StoreError};
+use crate::store::upgrade::{OldFiles, OldLoss, Waiter, Waiting};
+use crate::store::{Position, Result, StoreError};
 
 /// Nothing announces that a disk has room again.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -63,11 +64,13 @@ impl Ledger {
         let Migration { files, is_unread, .. } = &self.migration;
         let spares = files.read_spares()?;
         let (quiet, has_read_all) = files.read_quiet();
+        let quiet = Vec::from_iter(quiet.iter().map(|fact| HomeRecord::of(Origin::Quiet(0), fact)));
         let take_spares = || {
-            let Waiting { records, names, loss } = &spares;
+            let Waiting { revocations, names, loss: OldLoss { is_new, is_alarm, is_uncopied } } = &spares;
             // Otherwise each attempt would undo the catching up.
-            let loss = Loss { is_new: loss.is_new && is_unread.load(Ordering::Acquire), ..*loss };
-            self.home.take_over(self, records.clone(), names, loss)
+            let is_new = *is_new && is_unread.load(Ordering::Acquire);
+            let loss = Loss { is_new, is_alarm: *is_alarm, is_uncopied: *is_uncopied };
+            self.home.take_over(self, revocations.iter().map(record_of).collect(), names, loss)
         };
         let take_quiet = || {
             let batches = quiet.chunks(RECORDS_PER_BATCH);
@@ -90,5 +93,15 @@ impl Ledger {
         if self.store().has_claimed_format() { files.remove_all() } else { Err(StoreError::Full) }
     }
 }
-pub(super) mod old_files;
-pub(super) mod spare;
+
+fn record_of(waiter: &Waiter) -> HomeRecord {
+    match waiter {
+        Waiter::Declined(fact) => HomeRecord::of(Origin::Judged(0), fact),
+        Waiter::Unjudged(fact) => HomeRecord::of(Origin::Unjudged, fact),
+        // A store without it has lost its past.
+        Waiter::Uncopied(fact) => HomeRecord::of(Origin::Judged(Position::MAX), fact),
+        Waiter::FromOperator(fact) => HomeRecord::of(Origin::Operator, fact),
+        Waiter::Announced(bytes) => HomeRecord { origin: Origin::Announcement, bytes: bytes[..].into() },
+        Waiter::Broadcast(bytes) => HomeRecord { origin: Origin::Datagram, bytes: bytes[..].into() },
+    }
+}

@@ -11,12 +11,11 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::Deserialize;
 
-use super::old_files::Waiting;
+use super::old_files::{Name, Waiter, Waiting};
 use crate::fact::{Fact, Key};
 use crate::platform::{Disk, File};
-use crate::revocations::{HomeRecord, Name, Origin};
 use crate::store::files::{self, CHECKSUM_BYTES};
-use crate::store::{Lineage, Position, Result, Subtree, unless_damaged};
+use crate::store::{Lineage, Result, Subtree, unless_damaged};
 
 const MARK: usize = 0;
 /// The small slots are numbered on from this one, which is in use if any of them is.
@@ -158,26 +157,24 @@ fn add(slot: usize, bytes: &[u8], waiting: &mut Waiting) -> Option<()> {
         if slot > SMALL_HEAD {
             waiting.names.push(*content.first_chunk()?);
         } else {
-            waiting.records.push(record_of(content)?);
+            waiting.revocations.push(waiter_in(content)?);
         }
     }
     Some(())
 }
 
-fn record_of(content: &[u8]) -> Option<HomeRecord> {
+fn waiter_in(content: &[u8]) -> Option<Waiter> {
     let (why, bytes) = content.split_first()?;
-    let origin = match why {
-        // Passed over with its key's enrollment, or declined.
-        0 | 2 => Origin::Judged(0),
-        1 => Origin::Unjudged,
-        // The store took it and the second copy did not. A store without it has lost its past.
-        3 => Origin::Judged(Position::MAX),
-        4 => Origin::Operator,
-        16 => return Some(HomeRecord { origin: Origin::Announcement, bytes: bytes.into() }),
-        17 => return Some(HomeRecord { origin: Origin::Datagram, bytes: bytes.into() }),
+    let fact = || Fact::decode(bytes).ok();
+    Some(match why {
+        0 | 2 => Waiter::Declined(fact()?),
+        1 => Waiter::Unjudged(fact()?),
+        3 => Waiter::Uncopied(fact()?),
+        4 => Waiter::FromOperator(fact()?),
+        16 => Waiter::Announced(bytes.into()),
+        17 => Waiter::Broadcast(bytes.into()),
         _ => return None,
-    };
-    Some(HomeRecord::of(origin, &Fact::decode(bytes).ok()?))
+    })
 }
 
 /// Of two that are intact in one slot, the first counts.
