@@ -3,6 +3,7 @@
 pub(super) mod file;
 mod renewal;
 mod retrying;
+mod second_word;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,6 +17,8 @@ use crate::store::files::{is_there, read_note_if_there};
 use crate::store::{Result, Store, Subtree, View, remove_if_there, write_note};
 use renewal::Writing;
 use retrying::{OF_COPY, OF_STORE};
+use second_word::Event;
+pub use second_word::SecondWord;
 
 /// A second copy of a seal's `repeats` and `provided_by`. A full disk loses the seal whenever that is renewed, and a
 /// device without them would pass for a second word. This is written only when they change.
@@ -34,7 +37,7 @@ pub struct Seals {
     clock: Arc<dyn Clock>,
     /// For each seal whose last renewal has failed, the uptime at which to try again.
     retry_at: Mutex<[Option<Duration>; 2]>,
-    is_vouched_for: AtomicBool,
+    second_word: Mutex<SecondWord>,
     /// The second copy's seal said at the start that it remembers.
     copy_remembered: bool,
     /// Its file was whole too, when the store was last checked against it.
@@ -42,7 +45,6 @@ pub struct Seals {
     /// The second copy's seal said so at the start, and the store has not caught up since.
     has_heard_nobody: AtomicBool,
     repeats: Mutex<Subtree>,
-    provided_by: Mutex<Subtree>,
 }
 
 impl Seals {
@@ -85,25 +87,34 @@ impl Seals {
             writing: Writing { is_copy, second: None }.into(),
             clock,
             retry_at: Mutex::default(),
-            is_vouched_for: is_vouched_for.into(),
+            second_word: SecondWord::at_start(is_vouched_for, provided_by).into(),
             copy_remembered: of_copy.remembers,
             remembers: false.into(),
             has_heard_nobody: of_copy.has_heard_nobody.into(),
             repeats: repeats.into(),
-            provided_by: if is_vouched_for { Subtree::default() } else { provided_by }.into(),
         }
     }
 
-    /// Whether the store cannot be an old image: it was founded in this mount of its disk, or witnesses have vouched
-    /// for every key since. A second disk that is never restored carries that over to later mounts.
+    pub fn second_word(&self) -> SecondWord {
+        self.second_word.lock().clone()
+    }
+
+    /// The one place where that changes. Returns the state before.
+    fn note(&self, event: Event) -> SecondWord {
+        let mut state = self.second_word.lock();
+        let next = state.after(event);
+        std::mem::replace(&mut state, next)
+    }
+
+    /// Whether the store cannot be an old image.
     pub fn is_vouched_for(&self) -> bool {
-        self.is_vouched_for.load(Ordering::Acquire)
+        *self.second_word.lock() == SecondWord::Had
     }
 
     pub fn mark_vouched_for(&self, store: &Store) {
         let writing = self.lock();
-        if !writing.is_copy && !self.is_vouched_for.swap(true, Ordering::AcqRel) {
-            if !std::mem::take(&mut *self.provided_by.lock()).is_empty() {
+        if !writing.is_copy && !self.is_vouched_for() {
+            if let SecondWord::AwaitedOnSnapshot(_) = self.note(Event::Vouched) {
                 self.save_fewer_sources();
             }
             self.seal_store();
@@ -136,12 +147,12 @@ impl Seals {
 
     /// Called before the store is marked as caught up, which it must not be if this fails.
     pub fn set_repeats(&self, store: &Store, keys: Subtree) -> Result<()> {
-        self.seal_keys(store, &self.repeats, keys)
+        self.seal_keys(store, keys, |keys| std::mem::replace(&mut self.repeats.lock(), keys))
     }
 
     /// The chain of the key that signed the snapshot or bundle from which a store with no past has caught up.
     pub fn provided_by(&self) -> Subtree {
-        self.provided_by.lock().clone()
+        self.second_word.lock().provided_by()
     }
 
     /// The keys whose thief could be the source of all that a confirmed device knows.
@@ -151,8 +162,7 @@ impl Seals {
 
     /// As [`Self::set_repeats`]. It begins a wait for a second word, even if an earlier one has ended.
     pub fn set_provided_by(&self, store: &Store, chain: Subtree) -> Result<()> {
-        self.is_vouched_for.fetch_and(chain.is_empty(), Ordering::AcqRel);
-        self.seal_keys(store, &self.provided_by, chain)
+        self.seal_keys(store, chain, |chain| self.note(Event::Provided(chain)).provided_by())
     }
 
     /// A store of format 12 or 13 does not show whether it was put back, or who confirmed it. That may have been the thief
@@ -162,7 +172,7 @@ impl Seals {
         if store.is_confirmed() && chain.len() > 2 {
             let sealed = self.set_provided_by(store, chain.clone());
             // It holds even if the disk does not take it, and the next call then looks again.
-            *self.provided_by.lock() = chain;
+            self.note(Event::Provided(chain));
             sealed.and_then(|()| self.save_sources())?;
         }
         UPGRADE_MARKS.iter().try_for_each(|name| remove_if_there(store.disk(), name))
@@ -173,16 +183,17 @@ impl Seals {
         UPGRADE_MARKS.iter().try_fold(false, |has, name| Ok(has || is_there(&*self.disk, name)?))
     }
 
-    fn seal_keys(&self, store: &Store, field: &Mutex<Subtree>, keys: Subtree) -> Result<()> {
+    /// `replace` puts keys into memory, and returns those that were there.
+    fn seal_keys(&self, store: &Store, keys: Subtree, replace: impl Fn(Subtree) -> Subtree) -> Result<()> {
         let writing = self.lock();
-        let before = std::mem::replace(&mut *field.lock(), keys.clone());
+        let before = replace(keys.clone());
         if before == keys {
             return Ok(());
         }
         if keys.iter().all(|key| before.contains(key)) {
             self.save_fewer_sources();
         } else {
-            self.save_sources().inspect_err(|_| *field.lock() = before)?;
+            self.save_sources().inspect_err(|_| drop(replace(before)))?;
         }
         if !writing.is_copy {
             self.seal_store();
