@@ -19,6 +19,7 @@ thread_local! {
     static SIGNATURES: Cell<u64> = const { Cell::new(0) };
     /// `None` if this thread may wait.
     static READS_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
+    static IS_ONLY_READING: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn so_far() -> Work {
@@ -36,6 +37,27 @@ pub(crate) fn without_waiting<T>(reads: u32, work: impl FnOnce() -> T) -> T {
     }
     let _restore = Restore(READS_LEFT.replace(Some(reads)));
     work()
+}
+
+/// While one exists, a debug build asserts that this thread begins no commit.
+pub(crate) struct OnlyReading {
+    was_before: bool,
+}
+
+impl OnlyReading {
+    pub fn begin() -> Self {
+        Self { was_before: IS_ONLY_READING.replace(true) }
+    }
+
+    pub fn is_on() -> bool {
+        IS_ONLY_READING.get()
+    }
+}
+
+impl Drop for OnlyReading {
+    fn drop(&mut self) {
+        IS_ONLY_READING.set(self.was_before);
+    }
 }
 
 /// Work that takes a lock or changes something asks this before it begins.

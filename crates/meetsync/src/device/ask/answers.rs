@@ -1,10 +1,11 @@
-//! The privileged questions. This gathers what `freshness` needs to answer them.
+//! The privileged questions. Each [settles](super::settling) once, and `freshness` then answers it by reading alone.
 
 use std::time::Duration;
 
 use crate::device::{Device, Error};
 use crate::fact::{Key, Scope};
 use crate::freshness::{Answer, AnswerContext, Staleness};
+use crate::platform::work;
 use crate::trust::{InForce, Trust};
 
 impl Device {
@@ -61,7 +62,7 @@ impl Device {
         const MOST_READS: u32 = 128;
         // Only real files can be in the system's cache.
         let reads = if self.store().disk().path().is_some() { MOST_READS } else { 0 };
-        crate::platform::work::without_waiting(reads, || self.verdict(key, team)).ok()
+        work::without_waiting(reads, || self.verdict(key, team)).ok()
     }
 
     /// The verdicts as they stand, and what [`Device::verdict`] says at the same moment.
@@ -96,11 +97,6 @@ impl Device {
         Ok((context.trust, why))
     }
 
-    /// For a question that an app asks. What the device itself signs needs no bulletin.
-    fn context_for_caller(&self) -> Result<AnswerContext<'_>, Error> {
-        Ok(AnswerContext { news_within: self.1, ..self.answer_context()? })
-    }
-
     /// Puts an app's question about `key` or `team`. If it is refused, it is put again with the team words of their scopes.
     pub(super) fn ask<'d, T>(
         &'d self,
@@ -108,16 +104,21 @@ impl Device {
         team: Option<&Scope>,
         mut question: impl FnMut(&AnswerContext<'d>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let context = self.context_for_caller()?;
+        let settled = self.settled()?;
+        let _reading = work::OnlyReading::begin();
+        // What the device itself signs needs no bulletin, but an app's question may.
+        let context_for =
+            |scopes: &[Scope]| settled.context(scopes).map(|it| AnswerContext { news_within: self.1, ..it });
+        let context = context_for(&[])?;
         let answer = question(&context);
-        if !matches!(answer, Err(Error::Stale(_))) || self.0.agreements.lock().team_words.is_empty() {
+        if !matches!(answer, Err(Error::Stale(_))) || !settled.has_team_words() {
             return answer;
         }
         let mut scopes = Vec::from_iter(team.cloned());
         for grant in key.map(|key| context.trust.live_grants(key)).transpose()?.iter().flatten() {
             scopes.extend(context.scope_of_subkeys_sponsor(grant)?);
         }
-        question(&AnswerContext { news_within: self.1, ..self.context_with_words_about(&scopes)? })
+        question(&context_for(&scopes)?)
     }
 
     /// For work that reads more than an answer rests on: a second consent, or a handover.
@@ -128,59 +129,6 @@ impl Device {
 
     /// Fails if the device may answer nothing at all.
     pub(in crate::device) fn answer_context(&self) -> Result<AnswerContext<'_>, Error> {
-        self.context_with_words_about(&[])
-    }
-
-    fn context_with_words_about(&self, scopes: &[Scope]) -> Result<AnswerContext<'_>, Error> {
-        self.check_process()?;
-        // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
-        let is_vouched_for = self.0.ledger.seals().is_vouched_for();
-        let agreements = self.0.agreements.lock().clone();
-        let agreements = agreements.with_words_about(scopes).unwrap_or(agreements);
-        // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
-        let (was_caught_up, doubted) = self.store().catching_up();
-        // The same goes for the doubts, of which a device that is not well yet may get more.
-        self.0.ledger.home.try_to_get_well(&self.0.ledger, &self.store().view()?);
-        let (was_well, declined) = (self.0.ledger.check_home(&self.store().view()?), self.0.ledger.doubts());
-        let trust = self.settled_trust()?;
-        was_well?;
-        let left = self.fresh_for(&agreements, &trust)?.map_err(Error::Stale)?;
-        if !was_caught_up && !self.answers_early(&agreements, &trust)? {
-            return Err(Error::Stale(Staleness::NotCaughtUp));
-        }
-        let (now, period) = (self.0.platform.clock.uptime(), self.0.settings.stale_after);
-        let mut context = AnswerContext {
-            trust,
-            agreements: agreements.kept,
-            ended: agreements.ended,
-            called_revoked: agreements.called_revoked,
-            now,
-            age: period.saturating_sub(left),
-            period,
-            date: self.0.platform.clock.date(),
-            news_within: None,
-            doubted: doubted.unwrap_or_default(),
-            suspects: Vec::new(),
-            is_only_briefed: !was_caught_up,
-            has_lost_past: !is_vouched_for && !self.0.ledger.seals().provided_by().is_empty(),
-            declined,
-            ledger: &self.0.ledger,
-        };
-        if !is_vouched_for {
-            context.suspects = context.find_suspects(&self.above_suspicion(&context.trust)?)?;
-        }
-        Ok(context)
-    }
-
-    /// The verdicts, once the pending facts and the remnants that are due have been taken in.
-    pub(super) fn settled_trust(&self) -> Result<Trust<'_>, Error> {
-        self.check_process()?;
-        self.store().check_sectors_before_answer(&**self.clock())?;
-        loop {
-            let trust = self.0.ledger.once_released(|| self.trust())??;
-            if self.0.ledger.settle_remnants(trust.view())? {
-                return Ok(trust);
-            }
-        }
+        self.settled()?.context(&[])
     }
 }

@@ -3,4 +3,5 @@
 pub(super) mod access;
 pub(crate) mod answers;
 pub(super) mod condition;
+mod settling;
 pub(super) mod status;

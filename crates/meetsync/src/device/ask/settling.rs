@@ -1,0 +1,91 @@
+//! The first step of a question, and the only one that may write. It finishes the work that an answer must not overtake,
+//! and takes a snapshot of all that the answer rests on.
+
+use crate::device::{Device, Error};
+use crate::fact::Scope;
+use crate::freshness::{Agreements, AnswerContext, Staleness};
+use crate::revocations::{Doubts, SecondWord};
+use crate::store::Subtree;
+use crate::trust::Trust;
+
+/// The device at one moment, with no write due.
+pub(super) struct Settled<'d> {
+    device: &'d Device,
+    second_word: SecondWord,
+    agreements: Agreements,
+    was_caught_up: bool,
+    doubted: Subtree,
+    declined: Doubts,
+    trust: Trust<'d>,
+}
+
+impl Device {
+    /// The verdicts are read last, so they hold all that the other parts speak of.
+    pub(super) fn settled(&self) -> Result<Settled<'_>, Error> {
+        self.check_process()?;
+        let ledger = &self.0.ledger;
+        // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
+        let second_word = ledger.seals().second_word();
+        let agreements = self.0.agreements.lock().clone();
+        // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
+        let (was_caught_up, doubted) = self.store().catching_up();
+        // The same goes for the doubts, of which a device that is not well yet may get more.
+        ledger.home.try_to_get_well(ledger, &self.store().view()?);
+        let (was_well, declined) = (ledger.check_home(&self.store().view()?), ledger.doubts());
+        let trust = self.settled_trust()?;
+        was_well?;
+        let doubted = doubted.unwrap_or_default();
+        Ok(Settled { device: self, second_word, agreements, was_caught_up, doubted, declined, trust })
+    }
+
+    /// The verdicts, once the pending facts and the remnants that are due have been taken in.
+    pub(super) fn settled_trust(&self) -> Result<Trust<'_>, Error> {
+        self.check_process()?;
+        self.store().check_sectors_before_answer(&**self.clock())?;
+        loop {
+            let trust = self.0.ledger.once_released(|| self.trust())??;
+            if self.0.ledger.settle_remnants(trust.view())? {
+                return Ok(trust);
+            }
+        }
+    }
+}
+
+impl<'d> Settled<'d> {
+    pub fn has_team_words(&self) -> bool {
+        !self.agreements.team_words.is_empty()
+    }
+
+    /// What `freshness` answers from, with the team words about `scopes`. It fails if the device may answer nothing at all.
+    pub fn context(&self, scopes: &[Scope]) -> Result<AnswerContext<'d>, Error> {
+        let Self { device, trust, .. } = self;
+        let with_words = self.agreements.with_words_about(scopes);
+        let agreements = with_words.as_ref().unwrap_or(&self.agreements);
+        let left = device.fresh_for(agreements, trust)?.map_err(Error::Stale)?;
+        if !self.was_caught_up && !device.answers_early(agreements, trust)? {
+            return Err(Error::Stale(Staleness::NotCaughtUp));
+        }
+        let (now, period) = (device.clock().uptime(), device.0.settings.stale_after);
+        let mut context = AnswerContext {
+            trust: trust.clone(),
+            agreements: agreements.kept.clone(),
+            ended: agreements.ended.clone(),
+            called_revoked: agreements.called_revoked.clone(),
+            now,
+            age: period.saturating_sub(left),
+            period,
+            date: device.clock().date(),
+            news_within: None,
+            doubted: self.doubted.clone(),
+            suspects: Vec::new(),
+            is_only_briefed: !self.was_caught_up,
+            has_lost_past: matches!(self.second_word, SecondWord::AwaitedOnSnapshot(_)),
+            declined: self.declined.clone(),
+            ledger: &device.0.ledger,
+        };
+        if self.second_word != SecondWord::Had {
+            context.suspects = context.find_suspects(&device.above_suspicion(trust)?)?;
+        }
+        Ok(context)
+    }
+}
