@@ -1,8 +1,8 @@
 use std::borrow::Borrow;
 
 use meetsync::fact::{Fact, Key, Scope};
+use meetsync::history::{Gap, Holdings};
 use meetsync::ingest::CheckedFacts;
-use meetsync::trust::{Gap, Holdings};
 use meetsync::{Device, Error, Intake};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};

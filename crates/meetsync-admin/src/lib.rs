@@ -50,9 +50,10 @@ pub use inspector::{
 pub use listing::{Arrivals, ConflictPage};
 #[doc(inline)]
 pub use meetsync::fact::file as fact_file;
+pub use meetsync::history::Gap;
 #[doc(inline)]
 pub use meetsync::ingest::CheckedFacts;
-pub use meetsync::trust::{Conflict, ConflictCursor, Document, Gap};
+pub use meetsync::trust::{Conflict, ConflictCursor, Document};
 pub use papers::KeyPaper;
 pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
 pub use reach::{Reach, Reached};

@@ -4,8 +4,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use meetsync::fact::{Basis, Key, Scope};
+use meetsync::history::{Gap, Holdings, Lookup};
 use meetsync::store::Subtree;
-use meetsync::trust::{Gap, Holdings, Lookup, Trust};
+use meetsync::trust::Trust;
 use meetsync::{Device, Error};
 
 /// A thief can ask for any number. Past this many, the key counts as dropped, so that the admin decides.

@@ -10,10 +10,17 @@
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::limits::URGENT_CREDIT_BYTES;
-use super::message::Step;
+use serde::{Deserialize, Serialize};
+
 use crate::fact::Key;
 use crate::store::address::{self, Address, Spans};
+
+/// The two classes of traffic, each of which gets half of the airtime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Step {
+    OwnTeams,
+    Rest,
+}
 
 /// How much can depend on some work, most first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +43,8 @@ const HEAD_START_BYTES: [u64; RANKS] = [5632, 5120, 4608, 4096, 0];
 const OWN_HEAD_START_BYTES: u64 = 8 << 10;
 /// The bytes of one key's rank count so many times more for each better rank of its own that waits.
 const YIELDING_WEIGHT: u64 = 7;
+/// How far ahead of its siblings a subtree may be served while it has revocations of members to send.
+const URGENT_CREDIT_BYTES: u64 = 2 << 10;
 /// The line that has all of a key's ranks but history.
 const NEWS_LINE: u8 = u8::MAX;
 

@@ -1,4 +1,4 @@
-//! Subtrees, and their encoding in index keys, which makes every subtree one range.
+//! Subtrees, and their encoding in addresses and index keys, which makes every subtree one range.
 
 use std::fmt;
 use std::ops::Deref;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fact::Key;
+use super::Key;
 
 /// A chain of keys, root first. It stands for all that the last key signed under the others, and all that is
 /// below that. Facts with the same chain are live or cut off together.
@@ -17,7 +17,7 @@ pub struct Subtree(Arc<[Key]>);
 const BELOW: u8 = 1;
 /// In a path, the byte after the last key. It is the lower, so a subtree's own facts precede those below it.
 const OWN: u8 = 0;
-pub(super) const STEP_BYTES: usize = 1 + size_of::<Key>();
+pub(crate) const STEP_BYTES: usize = 1 + size_of::<Key>();
 
 impl Subtree {
     pub fn child(&self, key: Key) -> Self {
@@ -47,7 +47,7 @@ impl Subtree {
         Path(bytes)
     }
 
-    pub(super) fn write_own_path(&self, bytes: &mut Vec<u8>) {
+    pub(crate) fn write_own_path(&self, bytes: &mut Vec<u8>) {
         self.write_path(bytes);
         bytes.push(OWN);
     }
@@ -84,19 +84,19 @@ impl fmt::Debug for Subtree {
 pub struct Path(pub Vec<u8>);
 
 /// Parses an [own path](Subtree::own_path) at the start of `bytes`. Returns the subtree and the path's bytes.
-pub(super) fn own_chain(bytes: &[u8]) -> Option<(Subtree, &[u8])> {
+pub(crate) fn own_chain(bytes: &[u8]) -> Option<(Subtree, &[u8])> {
     let (chain, rest) = split_chain(bytes);
     (rest.first() == Some(&OWN)).then(|| (chain, &bytes[..=bytes.len() - rest.len()]))
 }
 
 /// The chain with which `bytes` begin, and the bytes that follow it.
-pub(super) fn split_chain(bytes: &[u8]) -> (Subtree, &[u8]) {
+pub(crate) fn split_chain(bytes: &[u8]) -> (Subtree, &[u8]) {
     let chain: Subtree = keys_of(bytes).collect();
     let rest = &bytes[chain.len() * STEP_BYTES..];
     (chain, rest)
 }
 
-pub(super) fn keys_of(bytes: &[u8]) -> impl Iterator<Item = Key> {
+pub(crate) fn keys_of(bytes: &[u8]) -> impl Iterator<Item = Key> {
     let steps = bytes.as_chunks::<STEP_BYTES>().0.iter();
     steps.map_while(|[marker, key @ ..]| (*marker == BELOW).then_some(Key(*key)))
 }

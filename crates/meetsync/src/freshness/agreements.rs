@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::Agreement;
 use super::CalledRevoked;
 use super::team_words::TeamWords;
 use crate::Caps;
 use crate::fact::Scope;
-use crate::meeting::{Agreement, cap_spans};
+use crate::fair_queue::cap_spans;
 use crate::store::address::{self, Span, Spans, Tier, shifted};
 use crate::store::{Generation, Subtree, SubtreeSet};
 

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Agreement;
 use super::gaps::Subject;
 use super::heads::RestsOn;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
-use crate::meeting::Agreement;
 use crate::store::address;
 use crate::trust::{Clearance, Grant, InForce, Standing};
 

@@ -6,11 +6,11 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 
+use super::Agreement;
 use super::support::HasSay;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::Scope;
 use crate::ingest::{Awaited, Cause, LackedRoster, is_gap, may_replace};
-use crate::meeting::Agreement;
 use crate::store::{self, Subtree, View};
 
 /// The facts of which an answer needs all.

@@ -3,10 +3,10 @@
 //! If the device covers the witness's head for each admin, the witness has no version above the device's highest, and no other
 //! list under that. So the highest version is in force on both sides' facts together, unless it is in conflict here.
 
+use super::Agreement;
 use super::support::HasSay;
 use super::{AnswerContext, NoAnswer};
 use crate::fact::Scope;
-use crate::meeting::Agreement;
 use crate::store::address::{self, Span, Spans, Tier};
 
 /// What an answer about a team's rosters may rest on.

@@ -4,9 +4,9 @@
 //! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
 //! A meeting in which both had the same digest of their revoked keys rules that out, and shows every enrollment.
 
+use super::Agreement;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{FactId, Role, Scope};
-use crate::meeting::Agreement;
 use crate::store::address::{self, Tier};
 use crate::store::{EnrollmentLink, Record, Result as StoreResult};
 use crate::trust::InForce;

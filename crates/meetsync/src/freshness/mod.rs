@@ -9,12 +9,14 @@
 //!
 //! Nothing here writes, or reads a clock.
 
+mod agreement;
 mod agreements;
 mod answers;
 mod called_revoked;
 mod condition;
 mod gaps;
 mod heads;
+mod hearsay;
 mod late_enrollments;
 mod news;
 mod second_word;
@@ -27,14 +29,15 @@ use std::time::Duration;
 
 use crate::fact::{Date, Key};
 use crate::ingest::Ledger;
-use crate::meeting::Agreement;
 use crate::revocations::Doubts;
 use crate::store::{StoreError, Subtree};
 use crate::trust::Trust;
+pub use agreement::{Agreement, CoveredHeads};
 pub(crate) use agreements::Agreements;
 pub use answers::Answer;
 pub(crate) use called_revoked::CalledRevoked;
 pub(crate) use condition::Condition;
+pub use hearsay::{Hearsay, Past};
 pub use staleness::Staleness;
 
 /// What answers are worked out from: the verdicts at one moment, and the agreements that the device had then.

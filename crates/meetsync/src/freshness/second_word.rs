@@ -5,9 +5,9 @@
 
 use itertools::Itertools;
 
+use super::Agreement;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
-use crate::meeting::Agreement;
 use crate::store::address::{self, Spans, Tier};
 use crate::store::{EnrollmentFilter, Subtree};
 use crate::trust::Grant;

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::Agreement;
 use super::gaps::Subject;
 use super::heads::RestsOn;
 use super::{AnswerContext, CalledRevoked, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::ingest::Awaited;
-use crate::meeting::Agreement;
 use crate::store::Subtree;
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::{Grant, InForce};

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::Agreement;
 use super::agreements::least_needed;
 use crate::fact::Scope;
-use crate::meeting::Agreement;
 use crate::store::address::Span;
 
 /// So many stay for one scope, so that a cut meeting or a thief who claims that scope does not leave it with none.

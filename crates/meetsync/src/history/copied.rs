@@ -5,10 +5,10 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 
-use super::Trust;
-use super::signers::LiveSigners;
 use crate::fact::{Key, Scope};
 use crate::store::{Result, Subtree};
+use crate::trust::Trust;
+use crate::trust::signers::LiveSigners;
 
 impl Trust<'_> {
     /// The admins, `leaver` or below it, of whose live rosters and edits of `team` one has no live copy elsewhere. No
@@ -24,7 +24,7 @@ impl Trust<'_> {
     ) -> Result<Option<BTreeSet<Key>>> {
         let mut may_read = || reads_left.checked_sub(1).map(|left| *reads_left = left).is_some();
         let (mut falling, mut lasting) = (HashSet::new(), HashSet::new());
-        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+        let mut signers = LiveSigners::new(self, self.view().rosters(team)?);
         while let Some(is_live) = signers.advance()? {
             let chain = signers.chain().clone();
             while is_live && let Some(one) = signers.rosters.next_listing()? {
@@ -45,7 +45,7 @@ impl Trust<'_> {
         // An edit is copied only with its signer's roster of that version.
         let signed: HashSet<_> = falling.into_iter().map(|(signer, version, _)| (signer, version)).collect();
         let mut live_chains = HashMap::<_, Option<Subtree>>::new();
-        let mentions = self.view.mentions(team, None)?;
+        let mentions = self.view().mentions(team, None)?;
         for (_, alike) in &mentions.chunk_by(|one| one.as_ref().ok().map(|one| (one.key, one.version))) {
             let (mut falling, mut lasting) = (Vec::new(), HashSet::new());
             for mention in alike {

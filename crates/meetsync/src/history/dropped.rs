@@ -5,9 +5,10 @@
 
 use std::collections::HashSet;
 
-use super::{Gap, Holdings, Lookup, Trust};
+use super::{Gap, Holdings, Lookup};
 use crate::fact::{Key, Scope};
 use crate::store::{Listing, Mentioned, Result, ScanControl};
+use crate::trust::Trust;
 
 /// A thief can sign any number. Past this many, the device counts as dropped, so that the admin decides.
 const MAX_ROSTERS_READ: usize = 16_384;
@@ -19,7 +20,7 @@ impl Trust<'_> {
             return Ok(Lookup::Found);
         }
         // A revoked key is usually dropped too, and the facts of an admin who has fallen since may never have come here.
-        if (self.view.was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin(team, old)? {
+        if (self.view().was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin(team, old)? {
             return Ok(Lookup::Unknown(Gap::CutOff));
         }
         Ok(held.within(team).into())
@@ -37,10 +38,10 @@ impl Trust<'_> {
             is_found |= self.is_revoked(root)?;
         }
         for scope in team.and_above() {
-            self.view.visit_admins(&scope, |admin| {
+            self.view().visit_admins(&scope, |admin| {
                 let cut = self.first_revoked(admin)?;
                 steps += 1;
-                is_found |= steps > self.view.caps().team_admins
+                is_found |= steps > self.view().caps().team_admins
                     || cut.is_some_and(|cut| admin[cut] != *key && !above.contains(&admin[cut]));
                 Ok(if is_found {
                     ScanControl::Stop
@@ -54,7 +55,7 @@ impl Trust<'_> {
 
     fn holds_removal(&self, team: &Scope, keys: &[Key]) -> Result<bool> {
         let (mut dropped, mut added, mut edited) = (None, None, HashSet::new());
-        for mention in self.view.mentions(team, None)? {
+        for mention in self.view().mentions(team, None)? {
             let mention = mention?;
             edited.insert((mention.via, mention.version));
             match Some(mention.what).filter(|_| keys.contains(&mention.key)) {
@@ -67,15 +68,15 @@ impl Trust<'_> {
         }
         // An earlier release signs no edit. Its roster counts as dropping whomever it lacks and one before has listed.
         let (mut first_listed, mut last_lacking, mut read) = (None::<u64>, None, 0);
-        let mut rosters = self.view.rosters(team)?;
+        let mut rosters = self.view().rosters(team)?;
         while rosters.next_chain()?.is_some() {
             while let Some(Listing { version, at, .. }) = rosters.next_listing()? {
                 read += 1;
                 if read > MAX_ROSTERS_READ {
                     return Ok(true);
                 }
-                let (roster, fact) = self.view.roster_at(at)?;
-                let via = self.view.signed_under(&fact);
+                let (roster, fact) = self.view().roster_at(at)?;
+                let via = self.view().signed_under(&fact);
                 if keys.iter().any(|key| roster.lists(key)) {
                     first_listed = Some(first_listed.map_or(version, |first| first.min(version)));
                 } else if !edited.contains(&(via, version)) {

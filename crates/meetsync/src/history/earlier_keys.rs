@@ -1,18 +1,16 @@
-//! Which keys a device had before its present one, by the facts in which their sponsors passed the proof on. Those are
-//! of kinds that the trust rules do not know, so they change no verdict, and earlier releases forward them.
+//! Which keys a device had before its present one, by the [words](crate::fact::word) of their sponsors.
 
 use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::{Absence, Findings, Gap, Holdings, Trust};
+use super::{Absence, Findings, Gap, Holdings};
 use crate::fact::trail::{Step, Trail};
-use crate::fact::{Body, Key, KeyUse, NetworkId, Role, Scope};
+use crate::fact::word::{DIRECT_KIND, Word};
+use crate::fact::{Body, Key, KeyUse, Role, Scope};
 use crate::store::{Position, Result, Subtree, View, in_fair_order};
+use crate::trust::Trust;
 
-/// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
-const DIRECT_KIND: u8 = 8;
-pub(crate) const MAX_DIRECT: usize = 5;
 /// Of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors are asked. A thief can make
 /// any number of each, and `revoke` must not wait.
 pub(crate) const MAX_READ_EACH: usize = 16 * 1024;
@@ -31,16 +29,7 @@ pub struct EarlierKey {
     pub was_admin: bool,
 }
 
-/// What a sponsor has said of the keys before one that it enrolled. It is not verified.
-pub(crate) enum Word {
-    /// With a bit for each step whose key the sponsor knows as an admin's. A promotion that is cut off reaches no revoker.
-    Trail(Trail, u8),
-    Direct(Key, Vec<Step>),
-}
-
 impl Word {
-    pub const KINDS: [u8; 2] = [Trail::KIND, DIRECT_KIND];
-
     /// Where the first words of the last key of `sponsor` lie, in the order in which they came.
     pub fn positions(view: &View, sponsor: &Subtree) -> Result<Vec<Position>> {
         Self::some_positions(view, sponsor, MAX_READ_EACH)
@@ -55,24 +44,6 @@ impl Word {
         }
         positions.sort();
         Ok(positions)
-    }
-
-    pub fn read(body: &Body) -> Option<Self> {
-        match body {
-            Body::Unknown { kind: Trail::KIND, bytes } => {
-                let (admins, trail) = bytes.split_last()?;
-                Some(Self::Trail(Trail::decode(trail)?, *admins))
-            }
-            Body::Unknown { kind: DIRECT_KIND, bytes } => {
-                let (new, steps) = bytes.split_first_chunk()?;
-                let (steps, []) = steps.as_chunks() else { return None };
-                Some(Self::Direct(
-                    Key(*new),
-                    steps.iter().take(MAX_DIRECT).map(Step::decode).collect::<Option<_>>()?,
-                ))
-            }
-            _ => None,
-        }
     }
 
     /// As the sponsor signs it, with what she knows of admins.
@@ -94,35 +65,6 @@ impl Word {
                 Body::Unknown { kind: DIRECT_KIND, bytes }
             }
         })
-    }
-
-    pub fn new_key(&self) -> Key {
-        match self {
-            Self::Trail(Trail { new, .. }, _) | Self::Direct(new, _) => *new,
-        }
-    }
-
-    pub fn steps(&self) -> &[Step] {
-        match self {
-            Self::Trail(Trail { steps, .. }, _) | Self::Direct(_, steps) => steps,
-        }
-    }
-
-    /// Without the old key's own signature, a stolen sponsor could have any key revoked.
-    pub fn proved(&self, network: NetworkId) -> Vec<Step> {
-        match self {
-            Self::Trail(trail, admins) if trail.holds(network) => {
-                let as_known = |(at, step): (usize, &Step)| match admins >> at & 1 {
-                    1 => Step { used_as: KeyUse::Admin, ..*step },
-                    _ => *step,
-                };
-                trail.steps.iter().enumerate().map(as_known).collect()
-            }
-            Self::Trail(..) => Vec::new(),
-            Self::Direct(new, steps) => {
-                steps.iter().filter(|step| step.proof.is_to(network, *new)).copied().collect()
-            }
-        }
     }
 }
 
@@ -211,7 +153,7 @@ impl Trust<'_> {
         signers.truncate(MAX_SPONSORS);
         signers.extend(signers.iter().map(|sponsor| sponsor.child(key)).collect_vec());
         for signer in &signers {
-            let (words, signed) = index.find(&self.view, signer, &key)?;
+            let (words, signed) = index.find(self.view(), signer, &key)?;
             if signed >= MAX_READ_EACH {
                 said.others = Err(Gap::TooMuchToRead);
             }
@@ -244,12 +186,12 @@ impl Trust<'_> {
     pub(crate) fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
         for at in words {
-            if let Some(word) = Word::read(self.view.read(at)?.fact.body())
+            if let Some(word) = Word::read(self.view().read(at)?.fact.body())
                 && word.new_key() == new
                 && !kinds.contains(&std::mem::discriminant(&word))
             {
                 kinds.push(std::mem::discriminant(&word));
-                steps.extend(word.proved(self.view.network()));
+                steps.extend(word.proved(self.view().network()));
             }
         }
         Ok(steps)

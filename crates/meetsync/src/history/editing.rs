@@ -4,10 +4,10 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 
-use super::signers::LiveSigners;
-use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
 use crate::store::{Result, RosterScan, Subtree};
+use crate::trust::signers::LiveSigners;
+use crate::trust::{InForce, Trust};
 
 /// Only a thief gives a team more signers than this, and they stay in the store once it is revoked.
 const MAX_SIGNERS: usize = 4096;
@@ -38,7 +38,7 @@ impl Trust<'_> {
         let members = in_force.iter().flat_map(|roster| &roster.members).collect_vec();
         let mut in_conflict = Vec::new();
         for (higher, listings) in
-            self.window(self.view.rosters(team)?, u64::MAX, RosterToEdit::MAX_VERSIONS)?
+            self.window(self.view().rosters(team)?, u64::MAX, RosterToEdit::MAX_VERSIONS)?
         {
             if Some(higher) > version {
                 let lists = listings.iter().map(|listing| listing.members.to_vec()).sorted();
@@ -51,7 +51,7 @@ impl Trust<'_> {
 
     /// The highest version up to `most` of any roster that is held, even one that is cut off.
     pub(crate) fn highest_version_held(&self, team: &Scope, most: u64) -> Result<Option<u64>> {
-        let (mut scan, mut highest) = (self.view.rosters(team)?, None);
+        let (mut scan, mut highest) = (self.view().rosters(team)?, None);
         for _ in 0..MAX_SIGNERS {
             if scan.next_chain()?.is_none() {
                 break;
@@ -66,13 +66,13 @@ impl Trust<'_> {
     /// signed the same. A lower version counts, since a later conflict can put it in force. So does every signer,
     /// since a thief can have an admin of its own making sign one in between.
     pub(crate) fn adds_to_anothers_roster(&self, roster: &Roster, signer: &Key) -> Result<bool> {
-        let mut signers = LiveSigners::new(self, self.view.rosters(&roster.team)?);
+        let mut signers = LiveSigners::new(self, self.view().rosters(&roster.team)?);
         while let Some(is_live) = signers.advance()? {
             if is_live
                 && signers.chain().last() != Some(signer)
                 && let Some(last) = signers.rosters.next_listing()?
             {
-                let (theirs, _) = self.view.roster_at(last.at)?;
+                let (theirs, _) = self.view().roster_at(last.at)?;
                 if roster.members.iter().any(|key| theirs.members.binary_search(key).is_err())
                     && !self.is_signed_under(signers.chain(), roster)?
                 {
@@ -85,10 +85,10 @@ impl Trust<'_> {
 
     /// Whether this very `roster` is signed under `chain` too.
     fn is_signed_under(&self, chain: &Subtree, roster: &Roster) -> Result<bool> {
-        let mut scan = self.view.rosters_by(&roster.team, chain)?;
+        let mut scan = self.view().rosters_by(&roster.team, chain)?;
         scan.skip_down_to(roster.version)?;
         let Some(one) = scan.next_listing()? else { return Ok(false) };
-        Ok(self.view.roster_at(one.at)?.0 == *roster)
+        Ok(self.view().roster_at(one.at)?.0 == *roster)
     }
 
     /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any
@@ -101,16 +101,16 @@ impl Trust<'_> {
             while !unseen.is_empty()
                 && let Some(listing) = scan.next_listing()?
             {
-                let fact = self.view.read(listing.at)?.fact;
+                let fact = self.view().read(listing.at)?.fact;
                 let members = fact.as_roster().into_iter().flat_map(|roster| &roster.members);
                 dropped.extend(members.filter_map(|key| unseen.take(key)).copied());
             }
             Ok(())
         };
-        for grant in self.all_grants(own)?.take(self.view.caps().enrollments_read) {
-            read_all(&mut self.view.rosters_by(team, &grant?.subtree())?)?;
+        for grant in self.all_grants(own)?.take(self.view().caps().enrollments_read) {
+            read_all(&mut self.view().rosters_by(team, &grant?.subtree())?)?;
         }
-        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+        let mut signers = LiveSigners::new(self, self.view().rosters(team)?);
         while let Some(is_live) = signers.advance()? {
             if is_live {
                 read_all(&mut signers.rosters)?;
@@ -124,9 +124,9 @@ impl Trust<'_> {
 
     /// Whether `key` has itself signed a live roster of that version, and none higher.
     pub(crate) fn has_signed_version(&self, key: &Key, team: &Scope, version: u64) -> Result<bool> {
-        for grant in self.all_grants(key)?.take(self.view.caps().enrollments_read) {
+        for grant in self.all_grants(key)?.take(self.view().caps().enrollments_read) {
             let chain = grant?.subtree();
-            let latest = self.view.rosters_by(team, &chain)?.next_listing()?;
+            let latest = self.view().rosters_by(team, &chain)?.next_listing()?;
             if latest.is_some_and(|listing| listing.version == version) && self.is_live(&chain)? {
                 return Ok(true);
             }

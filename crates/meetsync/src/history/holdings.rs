@@ -6,9 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::earlier_keys::MAX_READ_EACH;
-use super::{Grant, Trust};
 use crate::fact::{Role, Scope};
 use crate::store::{self, Keep, Store};
+use crate::trust::{Grant, Trust};
 
 /// The store has caught up on all that a search had to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,8 +89,8 @@ impl Trust<'_> {
     /// Whether another store may hold cut-off facts within `scope` that this one lacks. Those do not travel, so no device
     /// knows that it had all that an admin signed before she was revoked. A compaction or a repair drops them too.
     pub fn may_lack_cut_off(&self, scope: &Scope) -> store::Result<bool> {
-        let admins = self.view.revoked_admins()?;
-        if self.view.was_rebuilt() || admins.len() > MAX_READ_EACH {
+        let admins = self.view().revoked_admins()?;
+        if self.view().was_rebuilt() || admins.len() > MAX_READ_EACH {
             return Ok(true);
         }
         let could_sign_there = |grant: &Grant| {

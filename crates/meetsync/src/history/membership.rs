@@ -9,9 +9,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 
-use super::{InForce, Trust};
 use crate::fact::{Key, Roster, Scope};
 use crate::store::{Listing, Mention, Mentioned, Result};
+use crate::trust::{InForce, Trust};
 
 /// What the histories say of one key.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,14 +104,14 @@ impl Trust<'_> {
     fn histories(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<HashMap<Key, History>> {
         let mut histories: HashMap<_, _> = keys.iter().map(|key| (*key, History::default())).collect();
         let (mut signers, mut edited, mut dropped) = (HashMap::new(), HashSet::new(), HashSet::new());
-        for mention in self.view.mentions(team, None)? {
+        for mention in self.view().mentions(team, None)? {
             let Mention { key, version, what, via, at } = mention?;
             edited.insert((via, version));
             let (signer, is_live) = match signers.entry(via) {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(new) => {
-                    let fact = self.view.read(at)?.fact;
-                    *new.insert((fact.author(), self.is_live(&self.view.chain_of(&fact)?)?))
+                    let fact = self.view().read(at)?.fact;
+                    *new.insert((fact.author(), self.is_live(&self.view().chain_of(&fact)?)?))
                 }
             };
             let (history, step) = (histories.entry(key).or_default(), Step { version, signer });
@@ -132,13 +132,13 @@ impl Trust<'_> {
             }
         }
         // Release 0.1.0 signs no edit. Its roster may have added all whom it lists, and dropped any whom it lacks.
-        let (mut rosters, mut first_listed) = (self.view.rosters(team)?, vec![u64::MAX; keys.len()]);
+        let (mut rosters, mut first_listed) = (self.view().rosters(team)?, vec![u64::MAX; keys.len()]);
         let mut last_lacking = vec![[None; 2]; keys.len()];
         while rosters.next_chain()?.is_some() {
             while let Some(Listing { version, at, .. }) = rosters.next_listing()? {
-                let (roster, fact) = self.view.roster_at(at)?;
+                let (roster, fact) = self.view().roster_at(at)?;
                 let step = Some(Step { version, signer: fact.author() })
-                    .filter(|_| !edited.contains(&(self.view.signed_under(&fact), version)));
+                    .filter(|_| !edited.contains(&(self.view().signed_under(&fact), version)));
                 for (place, key) in keys.iter().enumerate() {
                     if roster.lists(key) {
                         first_listed[place] = version.min(first_listed[place]);

@@ -5,9 +5,9 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
-use super::Trust;
 use crate::fact::{Key, Roster, Scope};
 use crate::store::{Mention, Mentioned, Position, Result};
+use crate::trust::Trust;
 
 /// What a team's edits, live or cut off, say of its keys, as one admin holds them.
 pub(crate) struct Removals(HashMap<Key, History>);
@@ -76,12 +76,12 @@ impl Trust<'_> {
     /// For the admin `own`, whose rosters of the team would be copied.
     pub(crate) fn removals(&self, team: &Scope, own: &Key) -> Result<Removals> {
         let (mut removals, mut signers) = (Removals(HashMap::new()), HashMap::new());
-        for mention in self.view.mentions(team, None)? {
+        for mention in self.view().mentions(team, None)? {
             let mention = mention?;
             let (is_own, is_live) = match signers.entry(mention.via) {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(new) => {
-                    let chain = self.view.chain_of(&self.view.read(mention.at)?.fact)?;
+                    let chain = self.view().chain_of(&self.view().read(mention.at)?.fact)?;
                     *new.insert((chain.last() == Some(own), self.is_live(&chain)?))
                 }
             };
@@ -92,9 +92,9 @@ impl Trust<'_> {
 
     /// Whether a live roster of its version lists other members.
     pub(crate) fn has_rival(&self, roster: &Roster) -> Result<bool> {
-        let mut window = self.window(self.view.rosters(&roster.team)?, roster.version, 1)?;
+        let mut window = self.window(self.view().rosters(&roster.team)?, roster.version, 1)?;
         for listing in window.remove(&roster.version).unwrap_or_default() {
-            if self.view.roster_at(listing.at)?.0 != *roster {
+            if self.view().roster_at(listing.at)?.0 != *roster {
                 return Ok(true);
             }
         }
@@ -102,6 +102,6 @@ impl Trust<'_> {
     }
 
     pub(crate) fn has_live_version(&self, team: &Scope, version: u64) -> Result<bool> {
-        Ok(self.window(self.view.rosters(team)?, version, 1)?.contains_key(&version))
+        Ok(self.window(self.view().rosters(team)?, version, 1)?.contains_key(&version))
     }
 }

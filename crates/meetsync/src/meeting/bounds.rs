@@ -10,11 +10,11 @@ use super::limits::{
     MAX_MESSAGE_BYTES, MAX_NAMED_SUBTREES,
 };
 use super::message::Message;
-use super::opening::hearsay;
 use super::transfer::called_revoked;
 use super::transfer::news::NewsMessage;
 use super::{Failure, Fault, Result};
 use crate::fact::limits::MAX_CHAIN;
+use crate::freshness::Hearsay;
 use crate::ingest::MAX_NAMED_KEYS;
 use crate::store::Subtree;
 
@@ -33,7 +33,7 @@ pub fn check(message: &Message) -> Result<()> {
             (can_be(digests.0.iter().map(|it| &it.sponsor), called_revoked::DIGESTS), SUBTREES)
         }
         Message::Hearsay(hearsay) => {
-            (hearsay.keys.len() <= hearsay::MAX_KEYS, "it repeats the word of too many keys")
+            (hearsay.keys.len() <= Hearsay::MAX_KEYS, "it repeats the word of too many keys")
         }
         Message::RevokedIn(account) => (
             account.named.0.iter().map(|(_, keys)| keys.0.len()).sum::<usize>() <= MAX_NAMED_KEYS

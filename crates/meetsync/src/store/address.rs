@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::index::entry::successor;
-use super::subtree::{STEP_BYTES, Subtree, split_chain};
+use crate::fact::subtree::{STEP_BYTES, Subtree, split_chain};
 use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
 
 pub type Address = Vec<u8>;

@@ -14,9 +14,9 @@ use super::error::Result;
 use super::index::entry::{ItemState, Posting, successor};
 use super::index::schema;
 use super::log::Position;
-use super::subtree::Subtree;
 use super::sums::{Digest, Sum};
 use super::view::View;
+use crate::fact::subtree::Subtree;
 use crate::fact::{FactId, Key};
 
 /// With two for each key that has no reason to be in the queue any more, at most half of it are such keys.

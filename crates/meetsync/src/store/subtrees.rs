@@ -7,8 +7,8 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::subtree::Subtree;
 use crate::fact::Key;
+use crate::fact::subtree::Subtree;
 
 /// The subtree to charge for an overflow. It descends from the charter into the child with the most entries,
 /// for as long as that child has more than one.

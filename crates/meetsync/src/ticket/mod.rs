@@ -6,8 +6,10 @@
 //! [postcard](https://postcard.jamesmunns.com/wire-format) and the CRC-32 of both. Bytes after the value are
 //! ignored, so a later release can append fields that are safe to skip, and keep the version.
 
+pub(crate) mod credentials;
 mod finding;
 mod nickname;
+pub(crate) mod revocation_plan;
 mod succession;
 
 use std::sync::Arc;
@@ -17,15 +19,16 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Credentials, RevocationPlan};
 use crate::fact::seal::Recipient;
 use crate::fact::signature::Claim;
 use crate::fact::{
     self, Consent, Cosignature, Fact, Guardians, Key, MembersSecret, NetworkId, Purpose, RescueProof,
     Signature, Signer,
 };
+use credentials::Credentials;
 pub use finding::find;
 pub use nickname::Nickname;
+use revocation_plan::RevocationPlan;
 pub use succession::WholeRequest;
 
 const PREFIX: &str = "meetsync-";

@@ -4,8 +4,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Request, Ticket, TicketError};
 use crate::fact::trail::{Step, Trail};
+use crate::fact::word::{MAX_DIRECT, Word};
 use crate::fact::{Fact, Key, KeyUse, Label, Purpose, RescueProof, SignError, Signature, Signer};
-use crate::trust::earlier_keys::{MAX_DIRECT, Word};
 
 /// For the trail and the subkeys' revocations together, so that a phone's camera can still read the QR code.
 const ROOM_BYTES: usize = 1024;
@@ -82,14 +82,6 @@ impl WholeRequest {
         self.subkey_revocations = last.map(|last| last.subkey_revocations.clone()).unwrap_or_default();
         self.carry(&[]);
         Ok(())
-    }
-
-    /// Refuses a guardian that this request gives up, or that the device knows to be `revoked`, as its sponsor would. Call
-    /// it before the old secret is erased. A cut-off guardian may have been handed over unheard, so the sponsor judges that.
-    pub fn check_guardians(&self, revoked: &[Key]) -> Result<(), crate::Error> {
-        let (guardians, earlier) = (&self.request.consent.guardians.keys, self.earlier_keys());
-        let fallen = guardians.iter().find(|key| revoked.contains(key) || earlier.contains(key));
-        fallen.map_or(Ok(()), |key| Err(crate::CallerError::FallenGuardian(*key).into()))
     }
 
     /// Says that the key is not a new one, and repeats the trail of its `last` request. The first sponsor's word on

@@ -117,13 +117,13 @@ impl Trust<'_> {
         mentions.map(if_live).flatten_ok()
     }
 
-    pub(super) fn live_chain_of(&self, mention: &Mention) -> Result<Option<Subtree>> {
+    pub(crate) fn live_chain_of(&self, mention: &Mention) -> Result<Option<Subtree>> {
         let chain = self.view.chain_of(&self.view.read(mention.at)?.fact)?;
         Ok(self.is_live(&chain)?.then_some(chain))
     }
 
     /// Whether any edit has dropped `key`, even one that is cut off.
-    pub(super) fn was_ever_dropped(&self, team: &Scope, key: &Key) -> Result<bool> {
+    pub(crate) fn was_ever_dropped(&self, team: &Scope, key: &Key) -> Result<bool> {
         self.view
             .mentions(team, Some(key))?
             .process_results(|mut all| all.any(|one| one.what == Mentioned::Dropped))

@@ -17,7 +17,7 @@ pub type VersionWindow = BTreeMap<u64, Vec<Listing>>;
 
 impl Trust<'_> {
     /// The `size` highest live versions from `highest` down.
-    pub(super) fn window(&self, scan: RosterScan, highest: u64, size: usize) -> Result<VersionWindow> {
+    pub(crate) fn window(&self, scan: RosterScan, highest: u64, size: usize) -> Result<VersionWindow> {
         let (mut window, mut signers) = (VersionWindow::new(), LiveSigners::new(self, scan));
         while let Some(is_live) = signers.advance()? {
             if is_live {

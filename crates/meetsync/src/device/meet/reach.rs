@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error};
 use crate::fact::{Date, Key, Role};
-use crate::meeting::{SharedRevocations, cap_spans};
+use crate::fair_queue::cap_spans;
+use crate::meeting::SharedRevocations;
 use crate::platform::{Clock, Disk};
 use crate::store::address::{Span, Tier};
 use crate::store::{Generation, Position, Result, Subtree, View, busiest_subtree, files};

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Condvar;
 
-use crate::meeting::{FairQueue, Flow, Schedulable, Step};
+use crate::fair_queue::{FairQueue, Flow, Schedulable};
+use crate::meeting::Step;
 use crate::store::Subtree;
 
 /// Whoever holds or awaits a turn: the number of a meeting, and one that tells its threads apart.

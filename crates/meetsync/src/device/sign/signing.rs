@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-use crate::device::{CallerError, Device, DiskError, Error};
+use crate::device::{CallerError, Device, DiskError, Error, RevocationPlan};
 use crate::fact::{
-    Author, Body, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key, Label, Notice,
-    Revocation, Role, Scope,
+    Author, Body, Consent, Cosignature, Date, Enrollment, Fact, FactId, Key, Label, Notice, Revocation, Role,
+    Scope,
 };
 use crate::ingest::Intake;
 use crate::store::{EnrollmentLink, Subtree};
@@ -64,23 +63,6 @@ impl Terms {
             even_if_revoked: false,
         }
     }
-}
-
-/// A revocation that is yet to be signed: what its cosigners agree to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct RevocationPlan {
-    /// The key that is to sign it.
-    pub author: Key,
-    /// The key that is to be revoked.
-    pub key: Key,
-    /// The enrollment of `key` whose consent it is to carry: the network's id for a root.
-    pub enrollment: FactId,
-    /// Those that the key named in that enrollment.
-    pub guardians: Guardians,
-    /// How many guardians besides the author must cosign.
-    pub cosignatures_needed: u8,
 }
 
 impl Device {

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::later_keys::LaterKeys;
 use crate::device::{CallerError, Device, Error, RevocationPlan};
 use crate::fact::{Fact, Key};
-use crate::trust::earlier_keys::WordIndex;
-use crate::trust::{Findings, Holdings, Trust};
+use crate::history::earlier_keys::WordIndex;
+use crate::history::{Findings, Holdings};
+use crate::trust::Trust;
 
 /// One commit takes about as long for all of these as for one, and a power cut loses no more work than this.
 const KEYS_PER_COMMIT: usize = 64;

@@ -5,12 +5,14 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
+use crate::fact::word::Word;
 use crate::fact::{Body, Fact, Key, Role};
+pub use crate::history::earlier_keys::EarlierKey;
+use crate::history::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, WordIndex};
+use crate::history::{Findings, Holdings};
 use crate::store::Subtree;
 use crate::ticket::WholeRequest;
-pub use crate::trust::earlier_keys::EarlierKey;
-use crate::trust::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, Word, WordIndex};
-use crate::trust::{Findings, Holdings, Trust};
+use crate::trust::Trust;
 
 /// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
 /// bring back one that is cut off.

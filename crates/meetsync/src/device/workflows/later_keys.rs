@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::earlier_keys::new_key_in;
 use super::revoked_here::RevokedHere;
 use crate::device::{Device, Error};
+use crate::fact::word::Word;
 use crate::fact::{Key, KeyUse, NetworkId, Role, Scope};
+use crate::history::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED};
+use crate::history::{Absence, Findings, Gap, Holdings};
 use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
-use crate::trust::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, Word};
-use crate::trust::{Absence, Findings, Gap, Grant, Holdings, Trust};
+use crate::trust::{Grant, Trust};
 
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
 /// each device, notice and move.

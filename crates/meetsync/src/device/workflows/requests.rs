@@ -67,6 +67,16 @@ impl RequestReview {
     }
 }
 
+impl WholeRequest {
+    /// Refuses a guardian that this request gives up, or that the device knows to be `revoked`, as its sponsor would. Call
+    /// it before the old secret is erased. A cut-off guardian may have been handed over unheard, so the sponsor judges that.
+    pub fn check_guardians(&self, revoked: &[Key]) -> Result<(), Error> {
+        let (guardians, earlier) = (&self.request.consent.guardians.keys, self.earlier_keys());
+        let fallen = guardians.iter().find(|key| revoked.contains(key) || earlier.contains(key));
+        fallen.map_or(Ok(()), |key| Err(CallerError::FallenGuardian(*key).into()))
+    }
+}
+
 impl Device {
     /// Reviews requests that have passed [`Request::check`]. It reads every team's roster,
     /// so give it many at once.

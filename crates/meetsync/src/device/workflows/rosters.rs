@@ -7,7 +7,8 @@ use itertools::Itertools;
 
 use crate::device::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Basis, Body, Change, Fact, Key, Roster, RosterEdit, Scope};
-use crate::trust::{RosterToEdit, Trust};
+use crate::history::RosterToEdit;
+use crate::trust::Trust;
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;

@@ -14,11 +14,12 @@ use super::wire::{
 use crate::Caps;
 use crate::fact::Scope;
 use crate::fact::limits::MAX_CHAIN;
+use crate::fair_queue::cap_spans;
+use crate::freshness::CoveredHeads;
 use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::progress::{MeetingProgress, span_bytes};
-use crate::meeting::report::CoveredHeads;
-use crate::meeting::{Failure, Host, Result, cap_spans};
+use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Spans, Tier};
 use crate::store::{Position, Subtree, Topic, View};
 

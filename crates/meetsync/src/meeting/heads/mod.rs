@@ -17,9 +17,9 @@ pub use wire::{HeadsMessage, NUMBER, Wanted};
 use super::message::Message;
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
-use super::report::CoveredHeads;
 use super::transfer::Outbox;
 use super::{Failure, Host, Result, Side};
+use crate::freshness::CoveredHeads;
 use crate::store::{Keep, Subtree};
 
 /// History waits for the first bytes, and then for so many for each head. A thief's long heads get no more.

@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
+use crate::fair_queue::{FairQueue, Schedulable};
 use crate::meeting::codec::{Bound, List, ShortId, WireSpan, short};
 use crate::meeting::limits::{MAX_PARTS, USUAL_PARTS};
 use crate::meeting::message::Step;
-use crate::meeting::schedule::{FairQueue, Schedulable};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Address, Span, Tier};

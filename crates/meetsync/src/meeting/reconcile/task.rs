@@ -4,9 +4,9 @@
 use std::cmp::Ordering;
 
 use crate::Caps;
+use crate::fair_queue::Schedulable;
 use crate::meeting::limits::{BYTES_PER_ITEM, DIVISION_BYTES, SMALL_SPAN_BYTES, URGENT_LEVELS};
 use crate::meeting::message::Step;
-use crate::meeting::schedule::Schedulable;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
 
 #[derive(Clone, Debug)]

@@ -7,10 +7,10 @@ use smallvec::SmallVec;
 
 use super::entry::{ItemState, POSITION_BYTES};
 use super::schema::Keyspace;
+use crate::fact::subtree::Subtree;
 use crate::fact::{FactId, Key, Role, Scope};
 use crate::store::address::SLOT_BYTES;
 use crate::store::log::Position;
-use crate::store::subtree::Subtree;
 
 /// Long enough that few ids share it, and that nobody can grind many that do.
 pub const ID_BYTES: usize = 6;

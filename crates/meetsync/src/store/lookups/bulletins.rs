@@ -1,5 +1,6 @@
 //! Looks up a signer's newest bulletin, and the keys that its next one must list.
 
+use crate::fact::subtree::Subtree;
 use crate::fact::{Bulletin, Date, Fact, Key, Role};
 use crate::store::address::{self, Tier};
 use crate::store::error::Result;
@@ -7,7 +8,6 @@ use crate::store::in_fair_order;
 use crate::store::index::entry::successor;
 use crate::store::index::key::IndexKey;
 use crate::store::index::schema;
-use crate::store::subtree::Subtree;
 use crate::store::sums::Counts;
 use crate::store::view::View;
 

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use hashbrown::HashSet;
 use itertools::Itertools;
 
+use crate::fact::subtree::{STEP_BYTES, Subtree, split_chain};
 use crate::fact::{Fact, FactId, Role};
 use crate::store::address;
 use crate::store::address::{Address, Span, Tier, overlap};
@@ -14,7 +15,6 @@ use crate::store::index::entry::{ItemState, Posting, successor};
 use crate::store::index::key::ID_BYTES;
 use crate::store::index::schema;
 use crate::store::log::{Position, Record};
-use crate::store::subtree::{STEP_BYTES, Subtree, split_chain};
 use crate::store::sums::{Counts, Sketch, Sum};
 use crate::store::view::View;
 

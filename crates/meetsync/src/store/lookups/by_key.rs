@@ -6,12 +6,12 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::collisions::ROLES;
+use crate::fact::subtree::Subtree;
 use crate::fact::{Fact, Key, Role};
 use crate::store::error::Result;
 use crate::store::index::key::SHORT_BYTES;
 use crate::store::index::schema;
 use crate::store::log::{Position, Record};
-use crate::store::subtree::Subtree;
 use crate::store::view::{EnrollmentLink, View};
 
 impl View {

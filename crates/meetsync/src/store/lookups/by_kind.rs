@@ -1,12 +1,12 @@
 //! Looks up the facts that no verdict reads: notices, and those of the kinds that the trust rules do not know.
 
+use crate::fact::subtree::{Subtree, own_chain};
 use crate::fact::{Body, Change, Fact, Key, Notice, Role, RosterEdit, Scope};
 use crate::store::error::{Result, damaged};
 use crate::store::index::entry::successor;
 use crate::store::index::key::{IndexKey, SHORT_BYTES};
 use crate::store::index::schema;
 use crate::store::log::Position;
-use crate::store::subtree::{Subtree, own_chain};
 use crate::store::view::View;
 
 /// What the index says of one key in one [`RosterEdit`].

@@ -2,10 +2,10 @@
 
 use super::by_team::team_at;
 use crate::fact::Scope;
+use crate::fact::subtree::{Subtree, own_chain};
 use crate::store::error::{Result, damaged};
 use crate::store::index::entry::successor;
 use crate::store::index::schema;
-use crate::store::subtree::{Subtree, own_chain};
 use crate::store::view::View;
 
 /// Tells a scan over admins how to go on.

@@ -1,13 +1,13 @@
 //! Looks up rosters by team. Within a team they are sorted by subtree, so a cut-off subtree is skipped in one
 //! step however many it has.
 
+use crate::fact::subtree::{STEP_BYTES, Subtree, own_chain};
 use crate::fact::{Key, Roster, Scope};
 use crate::store::error::{Result, damaged};
 use crate::store::health::Health;
 use crate::store::index::key::{Bytes, Chain, Descending, Field, IndexKey};
 use crate::store::index::{Scan, entry, schema};
 use crate::store::log::{Position, Record};
-use crate::store::subtree::{STEP_BYTES, Subtree, own_chain};
 use crate::store::view::View;
 
 const VERSION_BYTES: usize = 8;

@@ -4,11 +4,11 @@
 //! and passes over each half that costs too little.
 
 use crate::fact::Key;
+use crate::fact::subtree::Subtree;
 use crate::store::address;
 use crate::store::address::{Span, Tier};
 use crate::store::error::Result;
 use crate::store::index::entry::Posting;
-use crate::store::subtree::Subtree;
 use crate::store::sums::Counts;
 use crate::store::view::View;
 

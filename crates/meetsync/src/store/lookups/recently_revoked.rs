@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
+use crate::fact::subtree::Subtree;
 use crate::store::Position;
 use crate::store::error::Result;
-use crate::store::subtree::Subtree;
 use crate::store::view::View;
 
 /// How many of the leading entries may lie under one root, under one of its children, and so on. Below the

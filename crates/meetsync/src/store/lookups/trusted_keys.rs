@@ -1,13 +1,13 @@
 //! Lists the trusted keys of a span, a bounded stretch at a time.
 
 use crate::fact::Key;
+use crate::fact::subtree::Subtree;
 use crate::store::address;
 use crate::store::address::{Address, Span, Spans, Tier};
 use crate::store::error::Result;
 use crate::store::index::entry::{Posting, successor};
 use crate::store::index::schema;
 use crate::store::log::Position;
-use crate::store::subtree::Subtree;
 use crate::store::view::View;
 
 impl View {

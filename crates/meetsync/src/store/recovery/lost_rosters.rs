@@ -5,13 +5,13 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
+use crate::fact::subtree::own_chain;
 use crate::fact::{Fact, Scope};
 use crate::store::error::{Result, damaged};
 use crate::store::index::{Index, schema};
 use crate::store::log::Position;
 use crate::store::lookups::by_team::team_at;
 use crate::store::roster_names::NAMES_PER_TEAM;
-use crate::store::subtree::own_chain;
 use crate::store::{Listing, Store, Subtree, View};
 
 /// The first bytes of the hash of a roster's members.

@@ -9,9 +9,9 @@ use itertools::Itertools;
 use crate::Error;
 use crate::device::workflows::earlier_keys;
 use crate::fact::limits::{MAX_ENROLLMENT_BYTES, USUAL_REVOCATION_BYTES};
+use crate::fact::word::Word;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, RosterEdit, Scope};
 use crate::store::{Listing, Position, Subtree};
-use crate::trust::earlier_keys::Word;
 use crate::trust::{Grant, Trust};
 
 /// More than a fact's header, its signature and its body's counts take.

@@ -10,7 +10,8 @@ use super::facts_to_copy::{Draft, FactsToCopy};
 use super::{DisputedMember, Drafted, MemberDecision, team_and_version};
 use crate::device::{CallerError, Device, Error};
 use crate::fact::{Body, Change, FactId, Key, Roster, RosterEdit, Scope};
-use crate::trust::{Grant, Membership, Trust};
+use crate::history::Membership;
+use crate::trust::{Grant, Trust};
 
 /// A team of whose cut-off rosters or edits some have yet to be made up for.
 pub struct LateTeam {

@@ -8,10 +8,10 @@ use itertools::Itertools;
 use super::chains::Chains;
 use crate::device::workflows::earlier_keys;
 use crate::device::{Device, Error};
+use crate::fact::word::Word;
 use crate::fact::{Fact, Key, Role};
 use crate::store::Subtree;
 use crate::trust::Trust;
-use crate::trust::earlier_keys::Word;
 
 impl Device {
     /// The keys that were taken over from `leaver` without its word on the keys that their devices had before.

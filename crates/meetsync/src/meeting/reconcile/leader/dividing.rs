@@ -3,13 +3,13 @@
 use itertools::Itertools;
 
 use super::{Leader, cut_off_around};
+use crate::fair_queue::Schedulable;
 use crate::meeting::codec::Bound;
 use crate::meeting::limits::MAX_AGREED_UNASKED;
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, ExchangeContext};
-use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
 use crate::store::View;
 use crate::store::address::{self, Tier};

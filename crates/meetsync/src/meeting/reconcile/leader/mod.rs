@@ -21,13 +21,13 @@ use super::sweeps::Sweeps;
 use super::task::{Task, most_beside_others};
 use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
+use crate::fair_queue::{FairQueue, Schedulable};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
     AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, MAX_OPEN_SPANS,
     NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
-use crate::meeting::schedule::{FairQueue, Schedulable};
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Counts;

@@ -14,12 +14,12 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Leader;
+use crate::fair_queue::FairQueue;
 use crate::meeting::Host;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::reconcile::ExchangeContext;
 use crate::meeting::reconcile::open::{OpenSpan, SpanState};
 use crate::meeting::reconcile::task::Task;
-use crate::meeting::schedule::FairQueue;
 use crate::store::{Subtree, address, busiest_subtree};
 
 /// A search of this age is the first to make room. Or peers that never come back would keep their teams' places.

@@ -1,0 +1,93 @@
+//! What one meeting has agreed on with a witness. A meeting fills it in, and answers rest on it.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::Hearsay;
+use crate::fact::{Key, Scope};
+use crate::store::address::{Span, Spans};
+use crate::store::{Generation, Position, Subtree};
+
+/// The spans on which one meeting has agreed so far with a witness.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Agreement {
+    /// Tells this agreement from that of another meeting with the same peer that began at the same instant.
+    pub meeting: u64,
+    /// The peer's key, under the chain by which it was admitted.
+    pub witness: Subtree,
+    /// What the peer only repeats. If it is in doubt, the spans are agreed but not vouched for.
+    pub hearsay: Option<Hearsay>,
+    /// When the link came up. The peer held nothing in these spans then that is not held here now.
+    pub as_of: Duration,
+    pub generation: Generation,
+    pub spans: Spans,
+    /// The parts of the log that the peer has spoken for: what was held when the exchange began, and what it has sent.
+    /// If both held the same revoked keys, that is all the log, with what is yet to come.
+    pub shown: RangeSet<Position>,
+    /// Where the log ended when the last of these spans was agreed, or later.
+    pub log_end: Position,
+    /// Whether nothing is left but subtrees that are full. The orphans have crossed too.
+    pub is_exhaustive: bool,
+    /// Whether the witness's orphans have crossed. Only a briefing asks, so it is not kept across a restart.
+    #[serde(skip)]
+    pub has_orphans: bool,
+    /// Whether every fact of the witness has crossed that both keep, outside full subtrees. Only the gap asks.
+    #[serde(skip)]
+    pub has_all_of_witness: bool,
+    /// The only scopes that the witness keeps. Its spans can grow beyond those, but its word does not.
+    pub witness_keep: Option<crate::store::Keep>,
+    /// The keys at the tops of those that are full only at the peer.
+    pub skipped: Vec<Key>,
+    /// If it is exhaustive but for subtrees in which the peer has declined a revocation: the keys at their tops.
+    pub only_unvouched: Vec<Key>,
+    /// Where the witness has no room. A whole store that has agreed on all of such a subtree measures it itself.
+    pub full_at_witness: Vec<Subtree>,
+    /// The rosters that the witness has declined or lost.
+    pub lacked_by_witness: Vec<crate::ingest::LackedRoster>,
+    pub heads: CoveredHeads,
+}
+
+/// Where this device covers a witness's heads: for each chain and team, it holds the witness's highest rosters or a higher one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CoveredHeads {
+    spans: Spans,
+    /// The hashes of the teams that are excepted, in order. A collision only costs a refusal.
+    lacking: Vec<[u8; 8]>,
+}
+
+impl CoveredHeads {
+    pub(crate) fn new(spans: Spans, lacking: Vec<&Scope>) -> Self {
+        Self { spans, lacking: lacking.into_iter().map(team_hash).sorted().dedup().collect() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let spans = self.spans.iter().map(|span| size_of::<Span>() + span.start.len() + span.end.len());
+        spans.sum::<usize>() + size_of_val(&self.lacking[..])
+    }
+
+    /// Whether [`Self::covers`] holds for the rosters of `team`.
+    pub(crate) fn may_cover(&self, team: &Scope) -> bool {
+        !self.is_empty() && self.lacking.binary_search(&team_hash(team)).is_err()
+    }
+
+    pub(crate) fn covers(&self, rosters: &Span) -> bool {
+        self.spans.gaps(rosters).next().is_none()
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        other.is_empty()
+            || (other.spans.iter().all(|span| self.covers(span))
+                && self.lacking.iter().all(|team| other.lacking.binary_search(team).is_ok()))
+    }
+}
+
+fn team_hash(team: &Scope) -> [u8; 8] {
+    blake3::hash(team.as_str().as_bytes()).as_bytes().as_chunks().0[0]
+}
