@@ -80,8 +80,11 @@ fn scenes(release: Release) -> impl Iterator<Item = Scene> {
             Story::FullHere => [vec![root.revoke(&unknown)], flood],
             Story::FullAtPeer => [flood, vec![root.revoke(&unheard)]],
         };
-        let is_all_due = story == Story::Differing && release.gets_full_meetings;
-        let is_due = |fact: &&Fact| is_all_due || fact.as_revocation().is_some();
+        let is_due = |fact: &&Fact| match release.gets_full_meetings {
+            true => story == Story::Differing || fact.as_revocation().is_some(),
+            // Each side takes only the revocations of keys that it knows.
+            false => fact.revoked_key().is_some_and(|key| [stolen.key(), lost.key()].contains(&key)),
+        };
         let due = own.iter().chain(&peers).filter(is_due).cloned().collect();
         let platform = Platform {
             clock: Arc::new(VirtualClock::default()),
