@@ -13,24 +13,27 @@ class WithTheEarlierRelease(WithPhone):
         super().setUp()
         self.begin(OldDevice(self, "root"))
         self.phone.serve()
-        admins = []
-        for name in "ab":
+        self.revoked = []
+        for name, holder in zip("ab", [self.phone, self.root], strict=True):
             admin, request = self.root.request(name)
             terms = ["--even-if-stale", "--yes", "--role", "admin", "--scope", f"west/{name}"]
             admin.ok("accept", self.root.ok("enroll", request, *terms)["welcome"])
-            admins.append(admin.serve())
-            admin.meet(self.root)
-        self.root.run("meet", self.phone.address)
-        self.revoked = []
-        for admin, holder in zip(admins, [self.phone, self.root], strict=True):
-            keys = enroll(admin, 600)
+            keys = enroll(admin.serve(), 600)
+            self.hand_facts(admin, "enrolled", self.phone, self.root)
             facts = [admin.api("POST", "/v1/revocations-for-later", {"key": key})[1]["facts"][-1] for key in keys]
             admin.api("POST", "/v1/facts", {"facts": facts})
-            holder.run("meet", admin.address)
+            self.hand_facts(admin, "revoked", holder)
             self.revoked += keys[::100]
+
+    def hand_facts(self, admin, name, *takers):
+        bundle = self.home / f"{name}-by-{admin.key[:8]}"
+        admin.ok("export", bundle)
+        for taker in takers:
+            taker.ok("import", "--yes", bundle)
 
     def assert_all_cross(self, dialer, listener):
         """Each meeting draws anew the revocations that the earlier release is sent."""
+        self.assertEqual({it.standing(key) for it in (dialer, listener) for key in self.revoked}, {"trusted", "revoked"})
         for _ in range(60):
             report = json.loads(dialer.run("--json", "meet", listener.address).stdout)
             self.assertEqual(report["outcome"], "refused")

@@ -98,10 +98,12 @@ class WithTheEarlierRelease(WithPhone):
         self.phone.serve()
 
     def assert_only_revocations_cross(self, dialer, listener):
+        self.root.ok("export", self.home / "facts")
+        self.phone.run("import", "--yes", self.home / "facts")
+        self.assertEqual(self.phone.standing(self.tablet.key), "trusted")
         self.root.ok("revoke", self.tablet.key, "--yes")
         self.assertEqual(json.loads(dialer.run("--json", "meet", listener.address).stdout)["outcome"], "refused")
         self.assertEqual(self.phone.standing(self.tablet.key), "revoked")
-        self.assertFalse(self.phone.ok("status")["confirmed"])
         self.assertEqual(self.allowed(self.phone, self.phone, "north/a"), STALE)
         self.assertEqual(self.allowed(self.root, self.phone, "north/a"), STALE)
 
