@@ -14,8 +14,8 @@ The fleet on one machine still misses the sixth check, so this run does not foll
 
 | | the first run | this one | why |
 | --- | --- | --- | --- |
-| machines | 150 of 2 cores | 125 of 3 | A thread waits less for one of three cores. With more than 320 devices, a machine's disk of 8 GiB could fill |
+| machines | 150 of 2 cores | 125 of 4 | In a rehearsal at the same load, the hosts kept up to half of the cores' time, and one of three machines of 3 cores was saturated. With more than 320 devices, a machine's disk of 8 GiB could fill |
 | meetings a second, in all | 675 | 500 | The run must fit into an hour with its set-up |
-| cores for each 100 of those | 44 | 75 | The first run's worst phase needed about 40 on the median machine, and machines differ in speed by up to 2 times |
+| cores for each 100 of those | 44 | 100 | The first run's worst phase needed about 40 on the median machine, and machines differ in speed by up to 2 times |
 
 We expect the median machine to be under half busy. The schedule, floods and faults are the first run's, with 20 removals from rosters and the busy hour added.
