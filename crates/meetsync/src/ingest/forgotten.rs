@@ -19,13 +19,6 @@ impl Ledger {
         Ok(())
     }
 
-    /// If the store and the second folder's names are both lost, any roster may be missing.
-    pub(crate) fn notice_lost_names(&self) {
-        if self.store().take_were_names_blank() && self.seals().has_outlived(self.store()) {
-            self.gap.open(Cause::Unnamed);
-        }
-    }
-
     /// For a store that has just been opened or rewritten. It may have caught up elsewhere, and then have taken the place of
     /// this device's. One that has been repaired lacks little, and its admin must not sign a lost version again.
     pub(crate) fn check_loaded_store(&self, view: &View) -> Result<()> {

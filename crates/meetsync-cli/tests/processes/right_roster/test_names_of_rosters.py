@@ -63,6 +63,23 @@ class WipedBesideAnotherChange(ProcessTest):
     def test_the_file_with_the_names_is_lost(self):
         self.assert_he_stays_out(lambda: (self.tablet.dir / "store.revocations/acknowledged").unlink(), is_named=False)
 
+    def test_the_seal_is_lost_with_it(self):
+        def lose_both():
+            for name in "acknowledged", "seal":
+                (self.tablet.dir / "store.revocations" / name).unlink()
+
+        self.assert_he_stays_out(lose_both, is_named=False)
+
+    def test_that_file_is_zeroed(self):
+        self.assert_he_stays_out(lambda: (self.tablet.dir / "store.revocations/acknowledged").write_bytes(bytes(4096)), is_named=False)
+
+    def test_it_is_lost_and_the_second_folder_moves(self):
+        def lose_and_move():
+            (self.tablet.dir / "store.revocations/acknowledged").unlink()
+            self.configure(ELSEWHERE)
+
+        self.assert_he_stays_out(lose_and_move, is_named=False)
+
 
 if __name__ == "__main__":
     unittest.main()

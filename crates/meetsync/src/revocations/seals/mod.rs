@@ -228,11 +228,6 @@ impl Seals {
         self.remembers.load(Ordering::Relaxed)
     }
 
-    /// For a start, before [`Self::check`]: whether the second folder has had a past that the store may have lost.
-    pub(crate) fn has_outlived(&self, store: &Store) -> bool {
-        self.copy_remembered && (self.lock().is_copy || !store.needs_no_confirming())
-    }
-
     /// A device with a folder that is a copy has lost its past, like one that was wiped.
     pub(super) fn check(
         &self,

@@ -12,9 +12,9 @@ use crate::store::{Record, Result, StoreError, View};
 
 impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
-        self.notice_lost_names();
         let has_home = self.home.was_in_second_folder();
         self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))?;
+        self.store().stand_in_for_lost_names();
         self.check_loaded_store(view)
     }
 

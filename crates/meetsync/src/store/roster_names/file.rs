@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::names::{Frame, Names};
 use crate::fact::NetworkId;
-use crate::platform::{Disk, File, beside};
+use crate::platform::{Disk, File, SEAL, beside};
 use crate::store::error::{Result, StoreError};
 use crate::store::files::{self, CHECKSUM_BYTES};
 use crate::store::head::{ACKNOWLEDGEMENT, Head};
@@ -23,6 +23,8 @@ const FRAMES_AT: u64 = 128;
 const SLACK_BYTES: u64 = 256 << 10;
 /// Only a file that cannot be folded grows so far.
 const MAX_BYTES: u64 = 64 << 20;
+/// Stands for the store that was last checked, if the file no longer says. So every store counts as another.
+pub(super) const UNKNOWN_STORE: StoreId = StoreId::MAX;
 
 pub struct SecondHead {
     disk: Arc<dyn Disk>,
@@ -32,8 +34,6 @@ pub struct SecondHead {
     /// `None` until it has been opened.
     state: Mutex<Option<State>>,
     is_fold_due: AtomicBool,
-    /// The file was missing or empty when it was opened.
-    was_blank: AtomicBool,
 }
 
 struct State {
@@ -58,14 +58,7 @@ pub(super) struct Summary {
 
 impl SecondHead {
     pub fn on(disk: Arc<dyn Disk>, network: NetworkId, may_spawn: bool) -> Self {
-        Self {
-            disk,
-            network,
-            may_spawn,
-            state: None.into(),
-            is_fold_due: false.into(),
-            was_blank: false.into(),
-        }
+        Self { disk, network, may_spawn, state: None.into(), is_fold_due: false.into() }
     }
 
     /// Opens the file, unless it is open and in its place. The store works without it.
@@ -89,13 +82,10 @@ impl SecondHead {
                 Summary { has_hole: summary.has_hole || end < summary.end, end, ..summary }
             }
             Some(_) => blank,
-            None if read.as_ref().is_ok_and(Vec::is_empty) => {
-                self.was_blank.store(true, Ordering::Relaxed);
-                blank
-            }
-            // It is damaged, or an earlier release has written it.
+            None if read.as_ref().is_ok_and(Vec::is_empty) && !self.has_folder_been_used() => blank,
+            // It is lost or damaged, or an earlier release has written it.
             None => Summary {
-                checked_store: head.map_or(store, |head| head.store),
+                checked_store: head.map_or(UNKNOWN_STORE, |head| head.store),
                 has_hole: true,
                 end: intact_end(bytes, MAX_BYTES),
                 ..blank
@@ -104,8 +94,11 @@ impl SecondHead {
         State { file, head, summary, unnamed_until: 0 }
     }
 
-    pub(super) fn take_was_blank(&self) -> bool {
-        self.was_blank.swap(false, Ordering::Relaxed)
+    /// The seal, and the files with revocations, are made after this one. Those end in the network's number.
+    fn has_folder_been_used(&self) -> bool {
+        let network = format!("-{:016x}", self.network.short());
+        let is_later = |name: &String| name == SEAL || name.ends_with(&network);
+        self.disk.list().map_or(true, |names| names.iter().any(is_later))
     }
 
     fn read_file(&self) -> Result<Vec<u8>> {

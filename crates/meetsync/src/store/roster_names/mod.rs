@@ -46,9 +46,14 @@ impl Store {
         second.fold_if_needed();
     }
 
-    /// Whether the file with the names has been found missing or empty since the last call, as a new device's is.
-    pub(crate) fn take_were_names_blank(&self) -> bool {
-        self.options.second_head.as_ref().is_some_and(|second| second.take_was_blank())
+    /// If the file with the names was lost alone, this store still has all that it named. The seals must have been checked.
+    pub(crate) fn stand_in_for_lost_names(&self) {
+        let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
+        if summary.is_some_and(|(_, it)| it.checked_store == file::UNKNOWN_STORE)
+            && self.needs_no_confirming()
+        {
+            self.note_rosters_checked();
+        }
     }
 
     fn has_replaced_another(&self) -> bool {
