@@ -42,7 +42,16 @@ impl Worker {
     /// Does one job of this kind, and returns whether there was one. The session may then have more to transmit.
     pub fn work_on(&self, job: Job) -> bool {
         let turn = self.turns.outside();
-        self.pipeline.work_on(&self.host(&turn), job)
+        let has_worked = self.pipeline.work_on(&self.host(&turn), job);
+        self.note_dropped_unread();
+        has_worked
+    }
+
+    /// The session's next call may be far off, and no old agreement may answer until then.
+    fn note_dropped_unread(&self) {
+        if self.pipeline.take_dropped_unread() {
+            self.device.note_dropped_unread();
+        }
     }
 
     /// How many threads should [`serve`](Self::serve) now.
@@ -54,6 +63,10 @@ impl Worker {
 
     /// Works until it is [stopped](Self::stop), and calls `on_result` whenever the session may have more to transmit.
     pub(crate) fn serve(&self, on_result: impl Fn()) {
+        let on_result = || {
+            self.note_dropped_unread();
+            on_result();
+        };
         let await_job = || {
             let _phase = phase!("idle");
             self.pipeline.await_job()
@@ -64,7 +77,7 @@ impl Worker {
                 on_result();
             } else if let Some(turn) = self.turns.take() {
                 let host = self.host(&turn);
-                self.pipeline.work(&host, || turn.is_alone(), &on_result);
+                self.pipeline.work(&host, || turn.is_alone(), on_result);
             } else {
                 self.pipeline.give_up_memory();
                 on_result();

@@ -64,8 +64,9 @@ impl Pipeline {
         let commit_bytes = BATCHES_PER_COMMIT * host.caps().batch_bytes;
         while let Some(job) = state.next_job(may_begin, commit_bytes) {
             self.run(&mut state, host, job, Pace::Worker);
+            let has_result = matches!(job, Job::Commit | Job::CommitPushed) || state.has_dropped_unread;
             let (is_contended, is_alone) = MutexGuard::unlocked(&mut state, || {
-                if matches!(job, Job::Commit | Job::CommitPushed) {
+                if has_result {
                     on_result();
                 }
                 (host.share.is_contended(), is_alone())
