@@ -165,6 +165,11 @@ impl Reconciler {
         (leader.has_backlog || bytes > BACKLOG_BYTES) && !leader.is_searching_for_revocations()
     }
 
+    /// Whether news need not wait for any facts to cross. Beside such a backlog, the link idles while heads are listed.
+    pub fn is_news_due_at_once(&self, host: &Host) -> bool {
+        matches!(self, Self::Leader(it) if it.is_backlog_spread(host) && !it.is_searching_for_revocations())
+    }
+
     pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
         matches!(self, Self::Leader(leader) if leader.are_heads_due(host, progress, moved_bytes))
     }

@@ -511,3 +511,94 @@ fn a_peer_gets_each_list_and_each_head_once_and_only_those_that_were_offered() {
         assert!(!is_taken([vec![index()], wrong.clone()].concat()), "{wrong:?}");
     }
 }
+
+/// The link idles while each side lists its heads, which takes a store of millions of facts a third of a second.
+#[test]
+fn the_latest_removal_is_in_force_before_any_head_is_listed() {
+    let scene = Scene::new();
+    let removal = [scene.roster(&scene.teams[9][0], 9, TOP + 1, 2)];
+    both_ways(|order| {
+        let (behind, ahead) = (scene.behind(&[]), scene.ahead(&[]));
+        give(&ahead, &removal);
+        let [dialer, listener] = order([&behind, &ahead]);
+        let is_held = || count_held(&behind, &removal) == 1;
+        scene.net.meet_until(dialer, listener, SECONDS, is_held).assert_reached_within(6.0);
+    });
+}
+
+/// Every meeting is cut at another moment, and the next goes on from there with another witness.
+#[test]
+fn no_cut_on_a_weak_link_gives_a_wrong_roster() {
+    let scene = Scene::new();
+    let weak =
+        Speed { byte: Duration::from_micros(32), round_trip: Duration::from_millis(120), ..Speed::STANDARD };
+    let deputies = [0, 1].map(|team| scene.net.admin(&scene.teams[team][0], scene.scope(team).as_str()));
+    // A revoked signer's head that only the device holds, a new signer's, and a conflict between the two sides.
+    let own = [
+        deputies[0].enrollment(),
+        scene.roster(&deputies[0], 0, TOP + 1, 4),
+        scene.roster(&scene.teams[2][0], 2, TOP + 1, 4),
+    ];
+    let theirs = [
+        scene.net.revoke(&scene.teams[0][0], &deputies[0]),
+        deputies[1].enrollment(),
+        scene.roster(&deputies[1], 1, TOP + 1, 1),
+        scene.roster(&scene.coordinators[2], 2, TOP + 1, 1),
+    ];
+    let all = [&own[..], &theirs].concat();
+    let facts = [&scene.past[..], &scene.backlog, &theirs].concat();
+    let witnesses = [1, 2].map(|team| scene.net.device(&scene.net.teams[team][1], &facts));
+    both_ways(|order| {
+        let behind = scene.behind(&own);
+        for (millis, witness) in (500..2000).step_by(110).zip(witnesses.iter().cycle()) {
+            let (mut packets, limit) = (0, Duration::from_millis(millis));
+            Meeting::over_radio(order([&behind, witness]), weak, limit, &scene.net.clock, || {
+                packets += 1;
+                packets % 4 == 0 && scene.refused(&behind, &all).len() > TEAMS
+            });
+        }
+        assert!(scene.refused(&behind, &all).iter().all(|team| *team == 2));
+    });
+}
+
+#[test]
+fn heads_give_no_yes_once_the_device_has_declined_a_later_removal() {
+    let scene = Scene::new();
+    let (admin, member) = (&scene.teams[5][0], scene.teams[5][2].key());
+    let allowances = Allowances { team_bytes: 200_000, ..Allowances::default() };
+    let behind =
+        scene.net.device_with(&scene.net.teams[0][1], &scene.past, Settings { allowances, ..settings() });
+    scene.meet(|pair| pair, &behind, &scene.ahead(&[]));
+    assert!(behind.is_allowed(&member, &admin.scope).unwrap());
+
+    let fill =
+        [(); 25].map(|()| scene.net.sign(admin, Body::Unknown { kind: u8::MAX, bytes: vec![0; 10_000] }));
+    behind.add_facts(&fill).unwrap();
+    // It is longer than what the last of those has left.
+    let removal = [admin.roster_on(0, TOP + 1, (0..500).map(|_| scene.net.new_key().key()))];
+    scene.net.meet(
+        &behind,
+        &scene.net.device(&scene.net.teams[2][1], &[&scene.past[..], &removal].concat()),
+        1.0,
+    );
+    assert_eq!(count_held(&behind, &removal), 0);
+    assert!(behind.is_allowed(&member, &admin.scope).is_err());
+}
+
+/// A backlog below a key that only one side knows to be revoked does not count as one, and must not hide the others'.
+#[test]
+fn a_backlog_is_noticed_beside_a_larger_one_that_is_cut_off() {
+    let scene = Scene::new();
+    let thief = scene.net.admin(&scene.net.root, "stolen");
+    let junk = (0..12_000).map(|number| thief.roster(&format!("stolen/{number}"), 1, &[]));
+    let junk = Vec::from_iter([thief.enrollment()].into_iter().chain(junk));
+    let revocation = [thief.enrollment(), scene.net.revoke(&scene.net.root, &thief)];
+    for (own, theirs) in [(&revocation[..], &junk[..]), (&junk, &revocation)] {
+        both_ways(|order| {
+            let (behind, ahead) = (scene.behind(own), scene.ahead(theirs));
+            let [dialer, listener] = order([&behind, &ahead]);
+            scene.meet_for(2.0, dialer, listener);
+            assert_eq!(scene.refused(&behind, &[]), NONE);
+        });
+    }
+}

@@ -43,11 +43,15 @@ impl Leader {
         self.backlog.is_large && self.own_teams.has_peer_vouched && host.ledger.store().is_confirmed()
     }
 
+    /// Whether the backlog is large even without its largest subtree. One thief's flood cannot bring that about.
+    pub fn is_backlog_spread(&self, host: &Host) -> bool {
+        self.backlog.differing - self.backlog.largest_part > host.caps().heads_from
+    }
+
     /// Whether it is time to compare heads. They count only along with the admins' slots. So the
     /// members go first, and so does the usual difference if the backlog looks like one subtree's flood.
     pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
-        // One subtree's flood cannot do that.
-        let is_spread = self.backlog.differing - self.backlog.largest_part > host.caps().heads_from;
+        let is_spread = self.is_backlog_spread(host);
         let is_next = || is_spread && progress.has_settled_members() && self.own_teams.is_settled(progress);
         self.needs_heads(host)
             && !self.is_searching_for_revocations()
