@@ -201,7 +201,22 @@ fn it_overtakes_a_thiefs_long_removals_in_another_region() {
 }
 
 #[test]
-#[should_panic(expected = "it waits behind the backlog")] // Known issue: bug 7202.
 fn it_overtakes_a_thiefs_long_removals_in_its_own_region() {
     assert_it_overtakes_long_removals_by(10);
+}
+
+/// Only one fact goes in pieces at a time, and the thief must not keep that place.
+#[test]
+fn a_long_removal_takes_turns_with_those_of_a_thief_in_another_region() {
+    let net = Network::new();
+    let removal = [roster(&net.teams[7][0], 99_999, FRIDAY, 2, 1..1000)];
+    let junk = (0..30).map(|team| roster(&net.teams[11][0], team, Date::MAX, 2, 0..1024)).collect_vec();
+    let backlog = for_all(&net, 2500, MONDAY, 2, 1..6);
+    both_ways(|order| {
+        let (carrier, gate) = net.pair(&[]);
+        [&backlog[..], &removal, &junk].into_iter().for_each(|facts| give(&carrier, facts));
+        let [dialer, listener] = order([&carrier, &gate]);
+        net.meet(dialer, listener, 3.0);
+        assert_eq!(count_held(&gate, &removal), 1, "it waits behind the backlog");
+    });
 }
