@@ -3,6 +3,7 @@
 mod around_crowds;
 pub mod datagrams;
 pub mod early_reading;
+mod guessed_bursts;
 mod long_first_flight;
 pub mod many_at_once;
 pub mod meanwhile;
