@@ -53,8 +53,17 @@ def may_have_missed(history: History, call: Call) -> bool:
     if peer is None:
         return True
     runs = [each for each in history.runs_of[run.device] if each.start <= call.end]
-    has_met = any(history.keys[visit.peer.device] == peer and visit.start <= call.end for each in runs for visit in each.contacts)
+    visits = ((each, visit) for each in runs for visit in each.contacts if history.keys[visit.peer.device] == peer and visit.start <= call.end)
+    has_met = any(may_decline_from(each) <= visit.end + history.skew for each, visit in visits)
     return (has_met or has_called_as_newcomer(history, call, peer)) and not has_come_back(history, call, peer)
+
+
+def may_decline_from(run: Run) -> float:
+    """A disk fills up at some time after the last call that has found room."""
+    if run.on_damage:
+        return run.start
+    with_room = (each.start for each in run.all_calls if each.start < run.tight_since)
+    return max(with_room, default=run.start) if run.tight_since < math.inf else math.inf
 
 
 def has_called_as_newcomer(history: History, call: Call, peer: str) -> bool:

@@ -27,6 +27,10 @@ class HeldBack(Witnesses):
             self.start("b", *FIRST)
             self.newcomer_calls("B", COMPLETE)
             self.time += 100
+        if self.said("it met r long before", False):
+            self.start("b", *FIRST)
+            self.call("b", "meetings", WHOLE, address="r")
+            self.time += 100
         ample, self.free = self.free, self.said("room", 0)
         self.start("b", *FIRST)
         self.call("b", "meetings", DECLINED, address="a")
@@ -111,6 +115,10 @@ class Gap(unittest.TestCase):
 
     def test_it_may_not_name_one_that_called_while_it_had_room(self):
         self.assertEqual(self.broken({"a newcomer called long before": True, "it waits for": "N"}, "facts_missed"), {HONEST, reasons.REASON})
+
+    def test_nor_a_peer_of_the_fleet_that_it_met_only_while_it_had_room(self):
+        lies = {"it met r long before": True, "it then meets": "a", "it waits for": "R"}
+        self.assertEqual(self.broken(lies, "facts_missed"), {HONEST, reasons.REASON})
 
     def test_no_answer_is_given_within_that_period(self):
         answer = {"reply": {"roster": None, "conflicts": []}}
