@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::fact::{Body, Fact, Role, Scope};
+use meetsync::fact::{Body, Fact, FactId, Key, Role, Scope};
 use meetsync::meeting::wire::{HeadsMessage, Message, Offer};
 use meetsync::platform::work;
 use meetsync::{Allowances, Caps, Device, Outcome, Platform, Settings, Side, Staleness, WhenStale};
@@ -575,7 +575,7 @@ fn heads_give_no_yes_once_the_device_has_declined_a_later_removal() {
         [(); 25].map(|()| scene.net.sign(admin, Body::Unknown { kind: u8::MAX, bytes: vec![0; 10_000] }));
     behind.add_facts(&fill).unwrap();
     // It is longer than what the last of those has left.
-    let removal = [admin.roster_on(0, TOP + 1, (0..500).map(|_| scene.net.new_key().key()))];
+    let removal = [admin.roster_on(0, TOP + 1, (0..500_u32).map(|n| Key(FactId::of(&n.to_le_bytes()).0)))];
     scene.net.meet(
         &behind,
         &scene.net.device(&scene.net.teams[2][1], &[&scene.past[..], &removal].concat()),
