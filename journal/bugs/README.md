@@ -893,7 +893,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
 | [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
-| [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | open (stall) |
+| [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | fixed |
 | [7300](bug-7300-a-full-disk-makes-a-false-hole.md) | A full disk after a repair or a provisioning opened the gap | fixed |
 | [7301](bug-7301-the-status-misses-a-witnesss-gap.md) | The status misses a refusal that a witness's gap causes | fixed |
 | [7900](bug-7900-twenty-bridges-hide-the-wifi.md) | A laptop with 20 container bridges found no peers, and said that it was finding | fixed |

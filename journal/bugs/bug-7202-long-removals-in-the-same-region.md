@@ -1,6 +1,6 @@
 # Bug 7202: a thief's long removals delay a removal in its region
 
-Status: open (stall). It takes a backlog, and a stolen admin who signs very long rosters that drop members. A removal in another team of the same region then crosses seconds later, and the member is allowed meanwhile. Revoke the stolen admin, or let the meeting run longer.
+Status: fixed
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md). **A fix bred it:** [the one queue](../decisions/news-overtakes.md).
 
@@ -13,6 +13,13 @@ Status: open (stall). It takes a backlog, and a stolen admin who signs very long
 
 **Cause, by reading.** The thief's 32 KB are charged to the region's own count for removals. The region's next removal waits until each other region has sent as much, and the 120 KB more that crossed fit four other regions. With 25 regions that would be about 6 s, which was not tried. Release 0.2.0 let no long roster overtake, and sent the short ones outside the shares.
 
-**Why it is left.** Charging a long removal to a worse rank would let the thief take the other regions' share. A fix would have to share the pieces of a long fact down the tree.
+**Fix.** News that goes in pieces is charged with its last piece (`charge_for_pieces` in `meeting/transfer/outbox.rs`). The region's short removals pass meanwhile, in the two thirds of the link that pieces leave. Only one fact is in pieces at a time, and the next is chosen after that charge, so a subtree's overdraft is still one fact. No count outlasts a meeting, as before, and each meeting's salt decides who goes first.
 
-**Test.** `it_overtakes_a_thiefs_long_removals_in_its_own_region` in `meetings/revocations_cross/overtaking.rs` is marked. The one before it is the control.
+| option | why not |
+| --- | --- |
+| Charge a long removal to a worse rank | The thief would take the other regions' share |
+| Charge each piece as it leaves | By reading, the first piece already puts the region behind all the others' short removals |
+
+**What a share still costs.** A removal that is queued after that charge, or is long itself, waits until the other regions have caught up or have nothing left. The thief has then had its region's share.
+
+**Tests,** in `meetings/revocations_cross/overtaking.rs`: `it_overtakes_a_thiefs_long_removals_in_its_own_region` has lost its mark, and fails without this change alone. `a_long_removal_takes_turns_with_those_of_a_thief_in_another_region` guards the one place for pieces, and passes with and without it. The table's case was not run again on real daemons.
