@@ -7,8 +7,9 @@
 //! Work has a [`Rank`], which orders it within a share and never enlarges one. A subtree's better rank has a bounded head
 //! start, and does not wait for what that subtree's worse ranks have used. `journal/decisions/news-overtakes.md` has the reasons.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
 
 use serde::{Deserialize, Serialize};
 
@@ -83,9 +84,12 @@ pub trait Schedulable: Ord {
 
 /// The path through the tree to the line that some work came from.
 pub struct Flow {
-    path: Vec<u64>,
+    path: Path,
     rank: Rank,
 }
+
+/// The ids of the nodes on the way down. The usual chain needs no allocation.
+type Path = SmallVec<[u64; 8]>;
 
 impl Flow {
     /// Whether it was queued in no key's subtree.
@@ -110,14 +114,14 @@ struct FairQueueNode<T> {
     /// The virtual time at which an idle child starts again, so that it cannot save up a share that it did
     /// not use.
     clock: u64,
-    /// Boxed, because a B-tree node has room for eleven entries and most nodes here have one child.
-    children: BTreeMap<u64, Box<FairQueueNode<T>>>,
+    /// In order of their ids. Most nodes have one child, which then takes no list.
+    children: SmallVec<[(u64, Box<FairQueueNode<T>>); 1]>,
     /// The children that have work, by their turns and ids. The last is next.
-    turns: Vec<(u64, u64)>,
+    turns: SmallVec<[(u64, u64); 1]>,
     /// Only in a leaf.
     work: BTreeSet<T>,
-    /// Cached until something below changes, since it is asked for at every packet.
-    memory_bytes: OnceCell<usize>,
+    /// The memory of its children, and that which its work points to. It is kept up to date, since it is asked for at every packet.
+    bytes_below: usize,
 }
 
 /// What a node knows of its work above history.
@@ -148,8 +152,7 @@ impl<T: Schedulable> FairQueue<T> {
     /// All the work, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         let mut nodes = vec![&self.root];
-        let next_node =
-            move || nodes.pop().inspect(|node| nodes.extend(node.children.values().map(Box::as_ref)));
+        let next_node = move || nodes.pop().inspect(|node| nodes.extend(node.children()));
         std::iter::from_fn(next_node).flat_map(|node| &node.work)
     }
 
@@ -164,7 +167,7 @@ impl<T: Schedulable> FairQueue<T> {
         let ranked = (T::IS_RANKED && work.rank() < Rank::History)
             .then(|| rank_id(work.rank() as u8, work.is_spare()));
         let own = line_id(if ranked.is_some() { NEWS_LINE } else { work.line() });
-        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([own]).chain(ranked).collect();
+        let flow: Path = [step as u64].into_iter().chain(below).chain([own]).chain(ranked).collect();
         self.root.push(&flow, work);
     }
 
@@ -179,7 +182,7 @@ impl<T: Schedulable> FairQueue<T> {
     }
 
     fn pop_by(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>) -> Option<(Flow, T)> {
-        let mut flow = Vec::with_capacity(8);
+        let mut flow = Path::new();
         let work = self.root.pop(take, &mut flow)?;
         flow.reverse();
         Some((Flow { path: flow, rank: work.rank() }, work))
@@ -206,7 +209,7 @@ impl<T: Schedulable> FairQueue<T> {
     pub fn yield_to_better_ranks(&mut self, flow: &Flow, bytes: u64) {
         let Some((parent, _)) = self.parent_of(flow) else { return };
         let news = match flow.rank {
-            Rank::History => parent.children.get(&line_id(NEWS_LINE)).map(Box::as_ref),
+            Rank::History => parent.child(line_id(NEWS_LINE)),
             _ => Some(&*parent),
         };
         let better =
@@ -217,7 +220,10 @@ impl<T: Schedulable> FairQueue<T> {
     /// The node above the one that `flow` came from, and the id of that one there.
     fn parent_of(&mut self, flow: &Flow) -> Option<(&mut FairQueueNode<T>, u64)> {
         let (line, above) = flow.path.split_last()?;
-        let key = above.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
+        let key = above.iter().try_fold(&mut self.root, |node, id| {
+            let place = node.place_of(*id).ok()?;
+            Some(&mut *node.children[place].1)
+        });
         key.map(|key| (key, *line))
     }
 
@@ -274,28 +280,51 @@ impl<T: Schedulable> FairQueueNode<T> {
             served: 0,
             better: None,
             clock: 0,
-            children: BTreeMap::new(),
-            turns: Vec::new(),
+            children: SmallVec::new(),
+            turns: SmallVec::new(),
             work: BTreeSet::new(),
-            memory_bytes: OnceCell::new(),
+            bytes_below: 0,
         }
     }
 
+    /// Where that child is, or else where it would be.
+    fn place_of(&self, id: u64) -> Result<usize, usize> {
+        self.children.binary_search_by_key(&id, |(id, _)| *id)
+    }
+
+    fn child(&self, id: u64) -> Option<&Self> {
+        Some(&self.children[self.place_of(id).ok()?].1)
+    }
+
+    fn children(&self) -> impl Iterator<Item = &Self> {
+        self.children.iter().map(|(_, child)| &**child)
+    }
+
     fn push(&mut self, flow: &[u64], work: T) -> bool {
-        self.memory_bytes.take();
         let (rank, place, is_spare) = (work.rank() as usize, work.place(), work.is_spare());
         let is_new = match flow.split_first() {
-            None => self.work.insert(work),
+            None => {
+                let (bytes, is_new) = (work.heap_bytes(), self.work.insert(work));
+                self.bytes_below += if is_new { bytes } else { 0 };
+                is_new
+            }
             Some((id, below)) => {
-                let child = self.children.entry(*id).or_insert_with(|| Box::new(Self::new()));
-                if !child.has(rank) {
-                    let served = match rank {
-                        HISTORY => &mut child.served,
-                        _ => &mut child.better.get_or_insert_default().served[rank],
-                    };
-                    *served = self.clock.max(*served);
+                if let Err(place) = self.place_of(*id) {
+                    self.children.insert(place, (*id, Box::new(Self::new())));
+                    self.bytes_below += self.children[place].1.memory_bytes();
                 }
-                self.change_child(*id, |child| child.push(below, work)) == Some(true)
+                let clock = self.clock;
+                let push = |child: &mut Self| {
+                    if !child.has(rank) {
+                        let served = match rank {
+                            HISTORY => &mut child.served,
+                            _ => &mut child.better.get_or_insert_default().served[rank],
+                        };
+                        *served = clock.max(*served);
+                    }
+                    child.push(below, work)
+                };
+                self.change_child(*id, push) == Some(true)
             }
         };
         if is_new && rank < HISTORY {
@@ -312,16 +341,16 @@ impl<T: Schedulable> FairQueueNode<T> {
         is_new
     }
 
-    fn pop(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>, flow: &mut Vec<u64>) -> Option<T> {
-        let first = take(&mut self.work);
+    fn pop(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>, flow: &mut Path) -> Option<T> {
+        let first = self.take_own(take);
         if first.is_some() {
             return first.inspect(|work| self.forget(work));
         }
-        let least = self.least_served()?;
+        let clock = self.next_clock()?;
         for place in (0..self.turns.len()).rev() {
             let (_, id) = self.turns[place];
             if let Some(work) = self.change_child(id, |child| child.pop(take, flow)).flatten() {
-                self.clock = self.clock.max(least);
+                self.clock = clock;
                 self.forget(&work);
                 flow.push(id);
                 return Some(work);
@@ -333,18 +362,27 @@ impl<T: Schedulable> FairQueueNode<T> {
     fn take(&mut self, flow: &[u64], wanted: &impl Fn(&T) -> bool) -> Option<T> {
         let taken = match flow.split_first() {
             Some((id, below)) => self.change_child(*id, |child| child.take(below, wanted)).flatten(),
-            None => self.work.extract_if(.., wanted).next(),
+            None => self.take_own(|line| line.extract_if(.., wanted).next()),
         };
         taken.inspect(|work| self.forget(work))
     }
 
-    /// Among the children that have work.
-    fn least_served(&self) -> Option<u64> {
-        let served = |child: &Self| Some(child.served_in(child.best_rank()?));
-        match self.best_rank()? == HISTORY {
-            true => served(&self.children[&self.turns.last()?.1]),
-            false => self.children.values().filter_map(|child| served(child)).min(),
+    fn take_own(&mut self, take: impl FnOnce(&mut BTreeSet<T>) -> Option<T>) -> Option<T> {
+        take(&mut self.work).inspect(|work| self.bytes_below -= work.heap_bytes())
+    }
+
+    /// The clock, moved on to the least that a child with work has been served.
+    fn next_clock(&self) -> Option<u64> {
+        let candidates = if self.best_rank()? == HISTORY { 1 } else { self.turns.len() };
+        let mut least = None;
+        for child in self.turns.iter().rev().take(candidates).filter_map(|(_, id)| self.child(*id)) {
+            let served = child.served_in(child.best_rank()?);
+            if served <= self.clock {
+                return Some(self.clock);
+            }
+            least = Some(served.min(least.unwrap_or(served)));
         }
+        least
     }
 
     fn best_rank(&self) -> Option<usize> {
@@ -375,8 +413,11 @@ impl<T: Schedulable> FairQueueNode<T> {
 
     /// Changes a child, if it is still there, and keeps `turns` in step.
     fn change_child<R>(&mut self, id: u64, change: impl FnOnce(&mut Self) -> R) -> Option<R> {
-        let child = self.children.get_mut(&id)?;
+        let place = self.place_of(id).ok()?;
+        let child = &mut self.children[place].1;
+        self.bytes_below -= child.memory_bytes();
         let (before, result, after) = (child.turn(), change(child), child.turn());
+        self.bytes_below += child.memory_bytes();
         if before != after {
             let place = |turns: &[(u64, u64)], turn| turns.partition_point(|other| *other > (turn, id));
             if let Some(turn) = before {
@@ -390,19 +431,15 @@ impl<T: Schedulable> FairQueueNode<T> {
     }
 
     fn memory_bytes(&self) -> usize {
-        *self.memory_bytes.get_or_init(|| self.measure())
-    }
-
-    fn measure(&self) -> usize {
-        // A B-tree has a first block of eleven places, and its others are at least half full.
-        let places = |len: usize| if len == 0 { 0 } else { 12.max(2 * len) };
-        let own = size_of::<Self>()
+        // A list is at least half full, and so are a B-tree's blocks but the first, which has eleven places.
+        let in_list = |len: usize| if len <= 1 { 0 } else { 2 * len };
+        let in_tree = if self.work.is_empty() { 0 } else { 12.max(2 * self.work.len()) };
+        size_of::<Self>()
             + self.better.as_deref().map_or(0, size_of_val)
-            + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
-            + places(self.turns.len()) * size_of::<(u64, u64)>() / 2
-            + places(self.work.len()) * size_of::<T>();
-        let children: usize = self.children.values().map(|child| child.memory_bytes()).sum();
-        own + children + self.work.iter().map(T::heap_bytes).sum::<usize>()
+            + in_list(self.children.len()) * size_of::<(u64, Box<Self>)>()
+            + in_list(self.turns.len()) * size_of::<(u64, u64)>()
+            + in_tree * size_of::<T>()
+            + self.bytes_below
     }
 
     /// `None` if it has no work.
@@ -424,27 +461,32 @@ impl<T: Schedulable> FairQueueNode<T> {
         // It had its turn for its best rank, whichever it then sent.
         let best = self.best_rank().map_or(rank as usize, |best| best.min(rank as usize));
         self.add_served(best, bytes);
-        self.memory_bytes.take();
         if let Some((id, below)) = flow.split_first() {
             self.change_child(*id, |child| child.charge(below, rank, bytes));
         }
         if self.len == 0 || self.children.len() > 2 * self.len + IDLE_KEPT {
-            self.children.retain(|_, child| child.len > 0);
+            self.drop_idle_children();
+            self.children.shrink_to_fit();
             self.turns.shrink_to_fit();
         }
     }
 
+    fn drop_idle_children(&mut self) {
+        self.bytes_below -=
+            self.children().filter(|child| child.len == 0).map(Self::memory_bytes).sum::<usize>();
+        self.children.retain(|(_, child)| child.len > 0);
+    }
+
     fn evict(&mut self, count: fn(&Self) -> usize) -> Option<T> {
         let evicted = match self.children.iter().max_by_key(|(_, child)| count(child)) {
-            Some((&id, _)) => self.change_child(id, |child| child.evict(count)).flatten(),
-            None => self.work.pop_last(),
+            Some(&(id, _)) => self.change_child(id, |child| child.evict(count)).flatten(),
+            None => self.take_own(BTreeSet::pop_last),
         };
-        self.children.retain(|_, child| child.len > 0);
+        self.drop_idle_children();
         evicted.inspect(|work| self.forget(work))
     }
 
     fn forget(&mut self, work: &T) {
-        self.memory_bytes.take();
         self.len -= 1;
         if let Some(better) = self.better.as_mut().filter(|_| work.rank() < Rank::History) {
             better.counts[work.rank() as usize] -= 1;
@@ -455,6 +497,8 @@ impl<T: Schedulable> FairQueueNode<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
     /// Whether it is ordinary, who it belongs to, and a serial number.
@@ -668,10 +712,22 @@ mod tests {
         };
         assert_eq!(memory_bytes(1, 100, 50) - memory_bytes(1, 100, 0), 100 * 50);
         assert_eq!(memory_bytes(1, 200, 0) - memory_bytes(1, 100, 0), 100 * 2 * size_of::<Item>());
-        // A key's node and its leaf, each with the first block of a map, and two places in its sponsor's. Its
-        // turns take half as much again.
-        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 14 * 24;
+        // A key's node, its leaf with the first block of a set, and two places in each of its sponsor's lists.
+        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 2 * (16 + 16);
         assert_eq!(memory_bytes(200, 1, 0) - memory_bytes(100, 1, 0), 100 * each_key);
+    }
+
+    #[test]
+    fn its_room_is_as_at_first_once_all_work_has_left() {
+        let mut queue = FairQueue::<(u8, u32, usize)>::new(&[7; 32]);
+        let empty = queue.memory_bytes();
+        (0..300).for_each(|n| queue.push(Step::Rest, &[key(n % 7), key(10 + n % 50)], (n as u8 % 2, n, 30)));
+        (0..100).for_each(|_| _ = queue.evict());
+        while let Some((flow, _)) = queue.pop(|_| true) {
+            queue.take_beside(&flow, |_| true);
+            queue.charge(&flow, 100);
+        }
+        assert_eq!(queue.memory_bytes(), empty);
     }
 
     #[test]
