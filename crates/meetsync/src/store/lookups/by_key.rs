@@ -125,6 +125,13 @@ impl View {
 
     /// The enrollment of `key` that has been held longest, live or not.
     pub fn first_enrollment(&self, key: &Key) -> Result<Option<Arc<EnrollmentLink>>> {
+        let mut scan = self.index.scan(&schema::enrollments().with(key))?;
+        let Some(at) = scan.next_position()? else { return Ok(None) };
+        // Nearly every key has just one.
+        if scan.entry().is_none() {
+            let record = Some(self.read(at)?).filter(|record| record.fact.subject() == Some(*key));
+            return record.map_or(Ok(None), |record| self.link_from(record));
+        }
         let mut firsts = Vec::new();
         for role in ROLES {
             firsts.extend(self.enrollments_as(key, role)?.next().transpose()?);

@@ -61,8 +61,12 @@ impl LatestItem {
 
     /// Its version, if it is a roster of the same chain and team as the `other`.
     fn version_beside(&self, other: &Self) -> Option<u64> {
-        let ((team, version), (others, _)) = self.roster.zip(other.roster)?;
-        (team == others && self.path == other.path).then_some(version)
+        match (&self.roster, &other.roster) {
+            (Some((team, version)), Some((others, _))) if team == others && self.path == other.path => {
+                Some(*version)
+            }
+            _ => None,
+        }
     }
 }
 
