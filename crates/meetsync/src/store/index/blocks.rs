@@ -1,14 +1,17 @@
 //! A file of checksummed blocks, which is written once, front to back.
 
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
-use super::probing::TemporaryFilters;
+use super::point::{self, SoleEntry};
+use super::probing::{HashPrefix, TemporaryFilters};
 use crate::platform::{File, work};
 use crate::store::cache;
 use crate::store::error::{Result, StoreError, damaged};
@@ -23,7 +26,7 @@ pub struct BlockHandle {
 }
 
 impl BlockHandle {
-    const BYTES: usize = 7;
+    pub const BYTES: usize = 7;
     const MAX_LEN: u32 = 1 << 20;
 
     /// Only for a block of under 64 KiB, which all are except Bloom filters.
@@ -95,26 +98,55 @@ impl<K> quick_cache::Weighter<K, Block> for ByLength {
     }
 }
 
-/// What all the sorted tables of a store share: its health, and the block cache.
+/// A hash of a range, and of the kind and size of a sum over it.
+pub type SumName = [u8; 32];
+
+/// For the caches that a small store can fill, so that a test makes the same disk reads every time. They are too small for
+/// hash flooding to matter.
+type FixedHasher = BuildHasherDefault<DefaultHasher>;
+
+/// How a block is cached.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Form {
+    AsStored,
+    Fences,
+}
+
+/// What all the sorted tables of a store share: its health, and the caches.
 pub struct ReadContext {
     pub health: Arc<Health>,
     pub filters: TemporaryFilters,
     /// By file and offset. Most leaves are left to the page cache, which processes share.
-    blocks: Cache<(u64, u64), Block, ByLength>,
+    blocks: Cache<(u64, u64, Form), Block, ByLength>,
+    /// By file and hash. A file never changes, so none can go stale.
+    sole_entries: Cache<(u64, HashPrefix), SoleEntry, UnitWeighter, FixedHasher>,
+    /// The bytes of sums over ranges, by file.
+    sums: Cache<(u64, SumName), Block, ByLength, FixedHasher>,
+    /// How many files have been given a number in the caches.
+    files: AtomicU64,
 }
 
 impl ReadContext {
     pub fn new(health: Arc<Health>) -> Arc<Self> {
         const CACHE_BYTES: u64 = 3 << 20;
+        /// Enough for the lookups that send a thousand revocations, in half a megabyte. Beyond it they read a leaf each.
+        const SOLE_ENTRIES: u64 = 4096;
+        /// Enough for the spans of a few meetings. Beyond it a sum is added up again.
+        const SUMS_BYTES: u64 = 512 << 10;
         Arc::new(Self {
             health,
             filters: TemporaryFilters::default(),
             blocks: cache::new(128, CACHE_BYTES, ByLength),
+            sole_entries: cache::new(0, SOLE_ENTRIES, UnitWeighter),
+            sums: cache::new(0, SUMS_BYTES, ByLength),
+            files: AtomicU64::new(0),
         })
     }
 
     pub fn drop_cache(&self) {
         self.blocks.clear();
+        self.sole_entries.clear();
+        self.sums.clear();
     }
 }
 
@@ -136,8 +168,7 @@ enum Reading {
 
 impl BlockSource {
     pub fn new(file: Arc<dyn File>, salt: u64, context: Arc<ReadContext>) -> Self {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let reading = Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed));
+        let reading = Reading::AtRandom(context.files.fetch_add(1, Ordering::Relaxed));
         Self { file, beside: None, salt, context, reading }
     }
 
@@ -173,9 +204,41 @@ impl BlockSource {
     }
 
     pub fn read_and_keep(&self, place: BlockHandle) -> Result<Block> {
-        let Reading::AtRandom(id) = self.reading else { return self.read(place) };
-        let keep = |block: &Block| self.context.blocks.insert((id, place.offset), block.clone());
-        self.context.blocks.get(&(id, place.offset)).map_or_else(|| self.read(place).inspect(keep), Ok)
+        self.cached(place, Form::AsStored, || self.read(place))
+    }
+
+    /// The [fences](point) of a branch.
+    pub fn fences(&self, place: BlockHandle) -> Result<Block> {
+        self.cached(place, Form::Fences, || point::fences_of(self.read(place)?))
+    }
+
+    fn cached(&self, place: BlockHandle, form: Form, make: impl FnOnce() -> Result<Block>) -> Result<Block> {
+        let Reading::AtRandom(id) = self.reading else { return make() };
+        let (blocks, key) = (&self.context.blocks, (id, place.offset, form));
+        blocks.get(&key).map_or_else(|| make().inspect(|block| blocks.insert(key, block.clone())), Ok)
+    }
+
+    /// This file's only entry with that hash, if it is cached.
+    pub fn sole_entry(&self, prefix: HashPrefix) -> Option<SoleEntry> {
+        let Reading::AtRandom(id) = self.reading else { return None };
+        self.context.sole_entries.get(&(id, prefix))
+    }
+
+    pub fn keep_sole_entry(&self, prefix: HashPrefix, entry: &SoleEntry) {
+        if let Reading::AtRandom(id) = self.reading {
+            self.context.sole_entries.insert((id, prefix), entry.clone());
+        }
+    }
+
+    pub fn sum(&self, name: &SumName) -> Option<Block> {
+        let Reading::AtRandom(id) = self.reading else { return None };
+        self.context.sums.get(&(id, *name))
+    }
+
+    pub fn keep_sum(&self, name: &SumName, bytes: Vec<u8>) {
+        if let Reading::AtRandom(id) = self.reading {
+            self.context.sums.insert((id, *name), bytes.into());
+        }
     }
 
     pub fn read_leaf(&self, place: BlockHandle) -> Result<Block> {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource};
 use super::filter::{Filter, Hash, NegativeCache};
+use super::point::{Entries, Found};
+use super::probing::HashPrefix;
 use super::schema::Keyspace;
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::store::error::Result;
@@ -64,45 +66,56 @@ impl KeyspaceReader {
         Self { layout, tree, filter: OnceLock::new(), absent: OnceLock::new() }
     }
 
-    /// A cursor at `start`, unless no entry can begin with `hash`, which is the prefix of `start`.
-    #[inline]
-    pub fn seek<'a>(
-        &'a self,
-        source: &'a BlockSource,
-        hash: Option<Hash>,
-        start: &[u8],
-    ) -> Result<Option<Cursor<'a>>> {
-        match (hash, self.filter(source, hash.is_some())?) {
-            (Some(hash), Some(filter)) if !filter.may_hold(hash) => Ok(None),
-            (Some(hash), None) => self.seek_unless_absent(source, hash, start),
-            _ => Cursor::seek(source, &self.tree, start).map(Some),
-        }
+    pub fn seek<'a>(&'a self, source: &'a BlockSource, start: &[u8]) -> Result<Cursor<'a>> {
+        Cursor::seek(source, &self.tree, start)
     }
 
-    fn seek_unless_absent<'a>(
+    /// The entries from `start` on, which begins with `hash`. `None` if no entry does.
+    #[inline]
+    pub fn look_up<'a>(
         &'a self,
         source: &'a BlockSource,
         hash: Hash,
         start: &[u8],
-    ) -> Result<Option<Cursor<'a>>> {
-        let (absent, prefix) =
-            (self.absent.get_or_init(NegativeCache::default), &start[..Hash::PREFIX_BYTES]);
-        if absent.contains(hash) {
-            return Ok(None);
+    ) -> Result<Option<Entries<'a>>> {
+        match self.filter(source)? {
+            Some(filter) if !filter.may_hold(hash) => Ok(None),
+            Some(_) => self.search(source, start),
+            None => {
+                let absent = self.absent.get_or_init(NegativeCache::default);
+                if absent.contains(hash) {
+                    return Ok(None);
+                }
+                let found = self.search(source, start)?;
+                if found.is_none() {
+                    absent.insert(hash);
+                }
+                Ok(found)
+            }
         }
-        let mut cursor = Cursor::seek(source, &self.tree, prefix)?;
-        match cursor.key().filter(|key| key.starts_with(prefix)) {
-            None => absent.insert(hash),
-            Some(key) if key < start => cursor.advance_to(start)?,
-            Some(_) => {}
-        }
-        Ok(Some(cursor))
     }
 
-    /// The Bloom filter. It is loaded only if it `is_needed`.
+    /// The same, past the filter.
+    pub fn search<'a>(&'a self, source: &'a BlockSource, start: &[u8]) -> Result<Option<Entries<'a>>> {
+        let prefix: HashPrefix = *start.first_chunk().expect("it begins with a hash");
+        let sole = match source.sole_entry(prefix) {
+            Some(sole) => sole,
+            None => match source.context.health.watch(self.tree.find(source, prefix))? {
+                Found::Nothing => return Ok(None),
+                Found::Unsure => return self.seek(source, start).map(Entries::Many).map(Some),
+                Found::Sole(sole) => {
+                    source.keep_sole_entry(prefix, &sole);
+                    sole
+                }
+            },
+        };
+        Ok(Some(Entries::Sole(Some(sole).filter(|sole| **sole >= *start))))
+    }
+
+    /// The Bloom filter. It is loaded on first use.
     #[inline]
-    pub fn filter(&self, source: &BlockSource, is_needed: bool) -> Result<Option<&Filter>> {
-        if let Some(place) = self.layout.filter.filter(|_| is_needed && self.filter.get().is_none()) {
+    pub fn filter(&self, source: &BlockSource) -> Result<Option<&Filter>> {
+        if let Some(place) = self.layout.filter.filter(|_| self.filter.get().is_none()) {
             let bits = source.context.health.watch(source.read(place))?;
             self.filter.get_or_init(|| Filter(bits.to_vec()));
         }

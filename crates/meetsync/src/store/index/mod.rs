@@ -13,6 +13,7 @@ mod filter;
 pub(super) mod key;
 mod keyspace;
 mod memtable;
+mod point;
 mod probing;
 mod scan;
 pub(super) mod schema;
@@ -40,13 +41,13 @@ use filter::Hash;
 use key::IndexKey;
 pub(super) use key::SHORT_BYTES;
 use memtable::Memtable;
+use point::Entries;
 pub use probing::FilterLease;
 pub(super) use probing::{HashPrefix, Probed};
 pub(super) use scan::Scan;
 use schema::Keyspace;
-use sorted_table::SortedTableWriter;
 pub(super) use sorted_table::{SortedTable, TABLE_FILES};
-use tree::Cursor;
+use sorted_table::{SortedTableWriter, SummedRange};
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
@@ -101,13 +102,16 @@ impl Index {
         Ok(None)
     }
 
-    /// A cursor at `start` in each table that may have entries that begin with `prefix`, oldest first.
-    fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
+    /// The entries from `start` on, of each table that may have some that begin with `prefix`, oldest first.
+    fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Entries<'a>>> {
         let hash = Hash::of(prefix);
         let may_have = self.probed.as_ref().map(|probed| probed.may_have(prefix));
         let tables =
             self.runs().filter(move |(_, run)| may_have.as_ref().is_none_or(|may_have| may_have(run)));
-        tables.filter_map(move |(table, _)| table.seek(hash, start).transpose())
+        tables.filter_map(move |(table, _)| match hash {
+            Some(hash) => table.look_up(hash, start).transpose(),
+            None => table.seek(start).transpose().map(|cursor| cursor.map(Entries::Many)),
+        })
     }
 
     /// Adds the entries of `span` to `sum`.
@@ -116,7 +120,8 @@ impl Index {
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let memtable = self.memtable.between(&start, &end);
         sum.post_all(memtable.filter_map(Posting::parse).map(|(_, posting)| posting));
-        self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
+        let range = SummedRange::new(&start, &end, empty);
+        self.tables.iter().try_for_each(|table| table.add_to(sum, &range))
     }
 
     /// At least the `enough` entries of `span` with the highest positions, from the memtable and the newest tables. It
@@ -129,7 +134,7 @@ impl Index {
             let Some(lacking @ 1..) = enough.checked_sub(postings.len()) else { break };
             work::note_read()?;
             let mut counts = Counts::default();
-            table.add_to(&mut counts, &start, &end, &Counts::default())?;
+            table.add_to(&mut counts, &SummedRange::new(&start, &end, &Counts::default()))?;
             if postings.len() as u64 + counts.entries > most as u64 {
                 break;
             }
@@ -155,7 +160,7 @@ impl Index {
             return Ok(false);
         }
         for table in self.tables.iter().rev() {
-            let Some(mut cursor) = table.seek(None, &start)? else { continue };
+            let Some(mut cursor) = table.seek(&start)? else { continue };
             while let Some(entry) = cursor.key().filter(|entry| **entry < *end) {
                 if stops_at(entry) {
                     return Ok(false);

@@ -136,8 +136,11 @@ impl Index {
             let passes = |place: &usize| filter.is_none_or(|filter| filter.may_hold(hashes[*place]));
             for place in Vec::from_iter((0..hashes.len()).filter(passes)) {
                 let (prefix, within) = (&prefixes[place], &mut findings[place].within);
-                let cursor = table.seek(Some(hashes[place]).filter(|_| filter.is_none()), prefix)?;
-                if cursor.is_some_and(|cursor| cursor.key().is_some_and(|key| key.starts_with(prefix))) {
+                let found = match filter {
+                    Some(_) => table.search(prefix)?,
+                    None => table.look_up(hashes[place], prefix)?,
+                };
+                if found.is_some_and(|found| found.key().is_some_and(|key| key.starts_with(prefix))) {
                     *within = if within.is_empty() { run.clone() } else { within.start..run.end };
                 }
             }
@@ -166,7 +169,7 @@ fn temporary_filter(
         demand.bytes = bytes;
         drop(filters);
         let (table, mut filter) = (table.in_order(), Filter(vec![0; bytes]));
-        if let Some(mut cursor) = table.seek(None, &[keyspace as u8])? {
+        if let Some(mut cursor) = table.seek(&[keyspace as u8])? {
             while let Some(entry) = cursor.key() {
                 Hash::of(entry).into_iter().for_each(|hash| filter.insert(hash));
                 cursor.advance()?;

@@ -3,7 +3,7 @@ use super::entry::{self, successor};
 use super::filter::Hash;
 use super::key::Bytes;
 use super::memtable::MemtableIter;
-use super::tree::Cursor;
+use super::point::Entries;
 use crate::platform::work;
 use crate::store::error::Result;
 use crate::store::log::Position;
@@ -17,7 +17,7 @@ pub struct Scan<'a> {
 }
 
 enum ScanSource<'a> {
-    SortedTable(Cursor<'a>),
+    SortedTable(Entries<'a>),
     Memtable(Option<&'a [u8]>, MemtableIter<'a>),
 }
 

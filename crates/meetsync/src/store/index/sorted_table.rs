@@ -8,11 +8,12 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use strum::{EnumCount, IntoEnumIterator};
 
-use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
+use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext, SumName};
 use super::card_file::{CARD_FILES, CardFile};
 use super::entry::{self, Posting};
 use super::filter::{Filter, Hash};
 use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
+use super::point::Entries;
 use super::scan::Scan;
 use super::schema::Keyspace;
 use super::tree::{Cursor, Root, Tree, TreeWriter};
@@ -149,18 +150,27 @@ impl SortedTable {
 
     /// The Bloom filter that the table has on disk for a keyspace.
     pub(super) fn filter(&self, keyspace: Keyspace) -> Result<Option<&Filter>> {
-        self.keyspaces[keyspace as usize]
-            .as_ref()
-            .map_or(Ok(None), |reader| reader.filter(&self.source, true))
+        self.keyspaces[keyspace as usize].as_ref().map_or(Ok(None), |reader| reader.filter(&self.source))
     }
 
-    /// A cursor at `start` in its keyspace. `None` if that is empty, or is known to have no entry that begins
-    /// with `hash`.
+    /// A cursor at `start` in its keyspace. `None` if that is empty.
+    pub fn seek(&self, start: &[u8]) -> Result<Option<Cursor<'_>>> {
+        self.keyspace_of(start).map(|keyspace| keyspace.seek(&self.source, start)).transpose()
+    }
+
+    /// The same for a `start` that begins with `hash`. The entries may end with that, and are `None` if none has it.
     #[inline]
-    pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> Result<Option<Cursor<'_>>> {
-        let keyspace =
-            start.first().and_then(|keyspace| self.keyspaces.get(usize::from(*keyspace))?.as_ref());
-        keyspace.map_or(Ok(None), |keyspace| keyspace.seek(&self.source, hash, start))
+    pub fn look_up(&self, hash: Hash, start: &[u8]) -> Result<Option<Entries<'_>>> {
+        self.keyspace_of(start).map_or(Ok(None), |keyspace| keyspace.look_up(&self.source, hash, start))
+    }
+
+    /// The same for a hash that a filter has let through already.
+    pub(super) fn search(&self, start: &[u8]) -> Result<Option<Entries<'_>>> {
+        self.keyspace_of(start).map_or(Ok(None), |keyspace| keyspace.search(&self.source, start))
+    }
+
+    fn keyspace_of(&self, key: &[u8]) -> Option<&KeyspaceReader> {
+        self.keyspaces.get(usize::from(*key.first()?))?.as_ref()
     }
 
     /// Reads every block from disk, which verifies its checksum, and adds the items to `listed`.
@@ -171,8 +181,8 @@ impl SortedTable {
         table.source.context.health.watch(table.read_whole_card_file())?;
         let mut cursors = Vec::new();
         for (keyspace, reader) in Keyspace::iter().zip(&table.keyspaces) {
-            reader.as_ref().map(|reader| reader.filter(&table.source, true)).transpose()?;
-            cursors.extend(table.seek(None, &[keyspace as u8])?);
+            reader.as_ref().map(|reader| reader.filter(&table.source)).transpose()?;
+            cursors.extend(table.seek(&[keyspace as u8])?);
         }
         for mut entries in cursors {
             while let Some(entry) = entries.key() {
@@ -197,25 +207,55 @@ impl SortedTable {
     }
 
     /// Adds the entries from `start` up to `end` to `sum`. Its cost is bounded by [`Sum::STRIDE`].
-    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
+    ///
+    /// A sum of many entries is cached. Each commit measures the same large subtrees, and callers that lack the same facts
+    /// are asked about the same spans.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, range: &SummedRange<S>) -> Result<()> {
+        /// Fewer are added up about as fast as they are looked up.
+        const WORTH_KEEPING: usize = 16;
         // Most ranges are short, and adding their entries is cheaper than reading a sketch's running totals.
         const SHORT: usize = 96;
-        let (mut rest, mut first) = (self.postings(start, end)?, SmallVec::<[Posting; SHORT]>::new());
+        if let Some(known) = self.source.sum(&range.name).and_then(|bytes| S::from_bytes(&bytes)) {
+            sum.add(&known);
+            return Ok(());
+        }
+        let (mut rest, mut first) =
+            (self.postings(range.start, range.end)?, SmallVec::<[Posting; SHORT]>::new());
         itertools::process_results(rest.by_ref().take(SHORT), |postings| first.extend(postings))?;
-        if first.len() < SHORT {
+        if first.len() < WORTH_KEEPING {
             first.iter().for_each(|posting| sum.post(posting));
             return Ok(());
         }
+        let by_totals = if first.len() < SHORT { None } else { self.sum_by_totals(range)? };
+        let own = match by_totals {
+            Some(own) => own,
+            None => {
+                let mut own = range.empty.clone();
+                itertools::process_results(rest, |rest| own.post_all(first.drain(..).chain(rest)))?;
+                own
+            }
+        };
+        sum.add(&own);
+        self.source.keep_sum(&range.name, own.to_bytes());
+        Ok(())
+    }
+
+    /// `None` if it takes fewer steps to add up the entries.
+    fn sum_by_totals<S: Sum>(
+        &self,
+        &SummedRange { start, end, empty, .. }: &SummedRange<S>,
+    ) -> Result<Option<S>> {
         let [from, to] =
             [start, end].map(|key| self.running_total::<Counts>(key).map(|(_, counts)| counts.entries));
         let (from, to) = (from?, to?);
         let edges = [from, to].map(steps_to_totals::<S>).map(|[behind, ahead]| behind.min(ahead));
         if to.wrapping_sub(from) <= Counts::STRIDE + edges[0] + edges[1] {
-            return itertools::process_results(rest, |rest| sum.post_all(first.drain(..).chain(rest)));
+            return Ok(None);
         }
+        let mut sum = empty.clone();
         sum.add(&self.before(end, to, empty)?);
         sum.subtract(&self.before(start, from, empty)?);
-        Ok(())
+        Ok(Some(sum))
     }
 
     /// The sum of all the entries before `key`, of which there are at most `count`. It starts from the nearer
@@ -255,12 +295,28 @@ impl SortedTable {
         start: &[u8],
         end: &'a [u8],
     ) -> Result<impl Iterator<Item = Result<Posting>> + use<'a>> {
-        let mut cursor = self.seek(None, start)?;
+        let mut cursor = self.seek(start)?;
         Ok(std::iter::from_fn(move || {
             let cursor = cursor.as_mut()?;
             let (_, posting) = cursor.key().filter(|key| *key < end).and_then(Posting::parse)?;
             Some(cursor.advance().map(|()| posting))
         }))
+    }
+}
+
+/// The entries from `start` up to `end`, and the kind and size of the sum that is wanted of them.
+pub struct SummedRange<'a, S> {
+    start: &'a [u8],
+    end: &'a [u8],
+    empty: &'a S,
+    name: SumName,
+}
+
+impl<'a, S: Sum> SummedRange<'a, S> {
+    pub fn new(start: &'a [u8], end: &'a [u8], empty: &'a S) -> Self {
+        let numbers = [S::TREE, empty.size(), start.len()].map(usize::to_le_bytes);
+        let name = blake3::Hasher::new().update(numbers.as_flattened()).update(start).update(end).finalize();
+        Self { start, end, empty, name: name.into() }
     }
 }
 

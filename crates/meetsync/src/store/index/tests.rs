@@ -139,3 +139,44 @@ proptest! {
         }
     }
 }
+
+/// Keys of five bytes, whose hashes are few enough that some have one entry, some several and some a few leaves' worth.
+fn hashed_keys() -> impl Strategy<Value = Vec<[u8; 5]>> {
+    let key = prop_oneof![
+        20 => any::<[u8; 5]>(),
+        20 => (any::<u8>(), 0..8u8, any::<u8>()).prop_map(|(a, b, rest)| [a, b, 0, 0, rest]),
+        1 => any::<u8>().prop_map(|rest| [7, 7, 7, 7, rest]),
+    ];
+    prop_oneof![vec(key.clone(), 0..100), vec(key, 0..20_000)]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// The second lookup is served by the caches. The largest tables are three levels high, and overflow those.
+    #[test]
+    fn a_lookup_by_hash_finds_what_a_set_would(keys in hashed_keys(), has_filter: bool) {
+        let (disk, context) = (MemoryDisk::default(), ReadContext::new(Arc::default()));
+        let (mut index, mut all) = (Index::default(), BTreeSet::new());
+        for (at, key) in (0..).zip(&keys) {
+            index.insert(any_key(key), at);
+            all.insert(any_key(key).at(at).to_vec());
+        }
+        let caps = crate::Caps { stored_filter_bytes: usize::from(has_filter) << 20, ..Default::default() };
+        let index = Index::of([index.write_table(&disk, 0, context, &caps).unwrap()]);
+        let neighbours = |&[a, b, c, d, e]: &[u8; 5]| {
+            let hash = u32::from_be_bytes([a, b, c, d]);
+            let hashes = [hash, hash.wrapping_sub(1), hash.wrapping_add(1)].map(|it| it.to_be_bytes().to_vec());
+            hashes.into_iter().chain([e, e ^ 1].map(|last| vec![a, b, c, d, last]))
+        };
+        for prefix in keys.iter().flat_map(neighbours).collect::<BTreeSet<_>>() {
+            let prefix = any_key(&prefix);
+            let mut scan = index.scan(&prefix).unwrap();
+            for expected in all.range(prefix.to_vec()..).take_while(|entry| entry.starts_with(&prefix)) {
+                prop_assert_eq!(scan.entry(), Some(&expected[..]));
+                scan.advance().unwrap();
+            }
+            prop_assert_eq!(scan.entry(), None);
+        }
+    }
+}

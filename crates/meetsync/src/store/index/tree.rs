@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{Block, BlockReader, BlockWriter, shared_len};
 use super::blocks::{BlockHandle, BlockSink, BlockSource};
+use super::point::{self, Found};
+use super::probing::HashPrefix;
 use crate::store::error::Result;
 
 const BRANCH_BYTES: usize = 960;
@@ -76,33 +78,47 @@ impl TreeWriter {
 pub struct Tree {
     root: Root,
     top: OnceLock<Block>,
+    top_fences: OnceLock<Block>,
     /// Its leaves are few and often read, so they are cached as branches are.
     is_hot: bool,
 }
 
 impl Tree {
     pub fn new(root: Root, is_hot: bool) -> Self {
-        Self { root, top: OnceLock::new(), is_hot }
+        Self { root, top: OnceLock::new(), top_fences: OnceLock::new(), is_hot }
     }
 
-    fn top(&self, source: &BlockSource) -> Result<BlockReader> {
-        let top = match self.top.get() {
-            Some(top) => top,
-            None => source.read(self.root.place).map(|top| self.top.get_or_init(|| top))?,
-        };
-        Ok(BlockReader::new(top.clone()))
+    fn top(&self, source: &BlockSource) -> Result<Block> {
+        kept_in(&self.top, || source.read(self.root.place)).cloned()
     }
 
     /// The block that the current entry of `branch` points to.
     fn below(&self, source: &BlockSource, branch: &BlockReader, is_leaf: bool) -> Result<BlockReader> {
         let place = BlockHandle::from_bytes(branch.value())?;
-        if is_leaf && !self.is_hot { source.read_leaf(place) } else { source.read_and_keep(place) }
-            .map(BlockReader::new)
+        if is_leaf { self.leaf(source, place) } else { source.read_and_keep(place) }.map(BlockReader::new)
+    }
+
+    fn leaf(&self, source: &BlockSource, place: BlockHandle) -> Result<Block> {
+        if self.is_hot { source.read_and_keep(place) } else { source.read_leaf(place) }
+    }
+
+    /// A [point lookup](point), in a tree whose keys all begin with the same byte and then a hash.
+    pub fn find(&self, source: &BlockSource, prefix: HashPrefix) -> Result<Found> {
+        if self.root.height == 0 {
+            return point::find_in_leaf(self.top(source)?, prefix);
+        }
+        let top = kept_in(&self.top_fences, || point::fences_of(self.top(source)?))?;
+        let mut below = point::block_for(top, prefix)?;
+        for _ in 1..self.root.height {
+            let Ok(branch) = below else { break };
+            below = point::block_for(&source.fences(branch)?, prefix)?;
+        }
+        below.map_or_else(Ok, |leaf| point::find_in_leaf(self.leaf(source, leaf)?, prefix))
     }
 
     /// The greatest key that is below `target`, in a tree whose entries all have values.
     pub fn key_before(&self, source: &BlockSource, target: &[u8]) -> Result<Option<Vec<u8>>> {
-        let (mut block, mut before) = (self.top(source)?, None);
+        let (mut block, mut before) = (BlockReader::new(self.top(source)?), None);
         // A branch has the last key of each block below it, so every level can only come closer.
         for height in (0..=self.root.height).rev() {
             loop {
@@ -122,6 +138,10 @@ impl Tree {
     }
 }
 
+fn kept_in(cell: &OnceLock<Block>, make: impl FnOnce() -> Result<Block>) -> Result<&Block> {
+    cell.get().map_or_else(|| make().map(|block| cell.get_or_init(|| block)), Ok)
+}
+
 /// Moves forward through a tree.
 pub struct Cursor<'a> {
     source: &'a BlockSource,
@@ -134,7 +154,7 @@ impl<'a> Cursor<'a> {
     /// Starts at the first entry whose key is at least `target`.
     pub fn seek(source: &'a BlockSource, tree: &'a Tree, target: &[u8]) -> Result<Self> {
         let mut path = Vec::with_capacity(usize::from(tree.root.height) + 1);
-        path.push(source.context.health.watch(tree.top(source))?);
+        path.push(BlockReader::new(source.context.health.watch(tree.top(source))?));
         let mut cursor = Self { source, tree, path };
         cursor.advance_to(target)?;
         Ok(cursor)

@@ -32,6 +32,11 @@ pub trait Sum: Clone {
     /// Picks this kind of sum out of `totals`.
     fn of(totals: &Totals) -> &Self;
 
+    /// Tells apart the sums of one kind that cannot stand in for each other.
+    fn size(&self) -> usize {
+        0
+    }
+
     /// Adds one entry of the index.
     fn post(&mut self, posting: &Posting) {
         match posting.state {

@@ -148,6 +148,10 @@ impl Sum for Sketch {
         self.insert(id);
     }
 
+    fn size(&self) -> usize {
+        self.cells()
+    }
+
     fn post_all(&mut self, postings: impl Iterator<Item = Posting>) {
         let counted = postings.filter(|posting| posting.state != ItemState::CutOff);
         self.toggle_all(counted.map(|posting| posting.id.short()));
