@@ -62,4 +62,12 @@ An idle or ordinary meeting has no account, and a carrier with no revoked key be
 - **Far sponsors.** Beyond 256 names and 8 digests, a key is named only when the search finds it, as before. The keys that the carrier has enrolled itself are always covered. A thief below the carrier can use up the places of farther sponsors, and the digests. Some bound seems forced, since a few bytes cannot speak for 2,500 teams, and a refusal for the rest is bug 7200. But no two histories with the same bytes were given, so this stays open.
 - **A cut before the account has crossed.** This was first put under [bug 78](bug-78-a-cut-meeting.md), but it is not forced. A tablet with 100 revoked subkeys sent a whole flight of 1.9 KB after its key was proved, and told of none of them. A digest of about 100 bytes could go with the proof, at that cost in every meeting of a device that has revoked anything.
 
+### Which part is forced
+
+This is by reading, and nothing was built.
+
+- **What the carrier only carries.** Take 2,500 teams below a root, of which any half may have a revocation that the gate lacks, each signed within its own team. There are about 2^2,500 such sets, so a link that is cut within 300 bytes gives two of them the same bytes. The gate then says yes for a revoked key in one, or refuses a team with no revocation in the other, where only other teams' thieves have acted. That shows a bound, and one far below today's 5 KB. It does not cover the marked test.
+- **What the carrier has signed itself is not forced.** No thief can add to those, so a refusal for all below the carrier would not be bug 7200. One digest of the keys that it has revoked, sent with its proof, would end both open cases for them. It needs a sum by signer in the index. A gate may hold another signer's revocation of the same key, and then differs until the marks are agreed. And one revocation that a root's cut meeting leaves behind would stop every yes at that gate until its next meeting.
+- **More digests** would pass the marked test, and only move the bound.
+
 **Tests.** The last two in `thieves/witnesses/cut_short.rs` have lost their marks. `cut_short_accounts.rs` has the new cases, and a marked one for the far sponsors.

@@ -35,4 +35,4 @@ Release builds without link-time optimisation, real processes, 3 million facts, 
 
 - The weak link gets about 150 teams in a meeting, and 220 at best, where 340 would fit. A cold index costs 0.5 s, in which the link idles. The side that is ahead still fetches two or three lists.
 - History gets less while heads cross: on the standard link, a meeting may end before a slice is earned. Revocations of other teams' subkeys are part of that history, beyond those that are named as news.
-- 6,250 teams, and the backlog with new devices, were not measured again.
+- 6,250 teams, and the backlog with new devices, [were measured later](../results/backlogs.md), on an idle machine. The weak link then gave about 255 teams a meeting.

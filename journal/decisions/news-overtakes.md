@@ -61,7 +61,7 @@ Real processes of a debug build, on a machine at four times its cores' load, in 
 | the same, towards a peer of release 0.2.0 | | 0.65 s, 0.62 s |
 
 The next meeting was complete in each pairing of the two releases. The saved floods keep their limits. Honest facts take 1.05 s in `six-thieves-both-ways` and 1.76 s in `revocation-behind-a-slice`, where they took 0.85 and 1.6 s. The two known misses stay: 5 refusals, and 16 where there were 11. The first vanished in some builds, and was wrongly taken off the list for a while.
-Stores of 3 million facts were not tried, and neither was the cost of the lookups in a commit.
+[Stores of 3 million facts were tried later](../results/backlogs.md), and names now begin sooner beside a large backlog. The cost of the lookups in a commit was not measured.
 
 ## What it does not do
 

@@ -13,7 +13,7 @@ A commit appends the chain, the team, the version and three bytes of the members
 - A store may be provisioned elsewhere and moved in. The file says which store was last checked, and a start checks any other.
 - Maintenance **folds** the file when it has doubled: it keeps each live signer's eight highest rosters for each team. It never asks whether the store holds them, so a second wipe loses no name.
 - A start names the rosters that lie beyond the file's head, from the index. That covers a kill within a commit, a new or moved folder, and stores of formats 12 to 15.
-- A name that cannot be written, a spoilt frame, or a file of release 077a285c is a **hole**. That flag is written in place with the head, so it needs no room. Maintenance fills a hole from the index. If the store loses facts first, the gap opens.
+- A name that cannot be written, a spoilt frame, [a lost file](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md), or a file of release 077a285c is a **hole**. That flag is written in place with the head, so it needs no room. Maintenance fills a hole from the index. If the store loses facts first, the gap opens.
 
 ## Options
 
