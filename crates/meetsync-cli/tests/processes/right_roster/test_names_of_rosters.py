@@ -12,7 +12,7 @@ ELSEWHERE = 'never_restored = "../own"\n'
 
 
 class WipedBesideAnotherChange(ProcessTest):
-    def assert_he_stays_out(self, change, settings="", is_declined=False, is_named=True):
+    def assert_he_stays_out(self, change, settings="", is_declined=False, is_named=True, is_restored=False):
         root = self.founder().serve()
         admin, self.tablet = root.sponsor("admin", "--role", "admin"), root.sponsor("tablet")
         member, removal = root.sponsor("member").key, self.home / "removal"
@@ -20,6 +20,10 @@ class WipedBesideAnotherChange(ProcessTest):
         root.ok("roster", "sign", "north", member, *SIGN)
         admin.meet(root)
         self.tablet.serve(log="off", restore_signals=False).meet(root)
+        if is_restored:
+            self.tablet.stop()
+            shutil.copytree(self.tablet.dir / "store", self.home / "backup")
+            self.tablet.serve()
         admin.ok("get", admin.ok("roster", "sign", "north", "--empty", *SIGN)["id"], "--out", removal)
         if is_declined:
             limit_files(self.tablet, 1)
@@ -30,6 +34,8 @@ class WipedBesideAnotherChange(ProcessTest):
             self.tablet.ok("add", removal)
         self.tablet.stop()
         shutil.rmtree(self.tablet.dir / "store")
+        if is_restored:
+            shutil.copytree(self.home / "backup", self.tablet.dir / "store")
         change()
 
         def answer():
@@ -62,6 +68,9 @@ class WipedBesideAnotherChange(ProcessTest):
 
     def test_the_file_with_the_names_is_lost(self):
         self.assert_he_stays_out(lambda: (self.tablet.dir / "store.revocations/acknowledged").unlink(), is_named=False)
+
+    def test_an_old_copy_of_the_store_does_not_stand_in_for_it(self):
+        self.assert_he_stays_out(lambda: (self.tablet.dir / "store.revocations/acknowledged").unlink(), is_named=False, is_restored=True)
 
     def test_the_seal_is_lost_with_it(self):
         def lose_both():

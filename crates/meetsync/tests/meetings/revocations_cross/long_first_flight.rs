@@ -89,6 +89,24 @@ fn no_byte_is_added_without_news_or_unless_both_sides_have_the_setting() {
     }
 }
 
+/// Or the time that it is busy would show how far it is ahead.
+#[test]
+fn a_replayed_call_causes_no_comparison_without_the_setting() {
+    let burst = Burst::of(200);
+    let recording = burst.device(&burst.net.teams[3][3], 0, true).meet(Side::Dialer).unwrap().transmit();
+    let reads = |news, setting| {
+        let device = burst.device(&burst.net.teams[20][4], news, setting);
+        let mut session = device.meet(Side::Listener).unwrap();
+        while session.transmit().is_some() {}
+        let before = meetsync::platform::work::so_far().reads;
+        session.receive(recording.as_ref().unwrap());
+        while session.transmit().is_some() {}
+        meetsync::platform::work::so_far().reads - before
+    };
+    assert_eq!(reads(100, false), reads(200, false));
+    assert!(reads(200, true) > reads(200, false), "the reads show no comparison");
+}
+
 #[test]
 fn a_replayed_call_measures_a_devices_revocations_only_if_it_has_the_setting() {
     let burst = Burst::of(100);

@@ -602,3 +602,25 @@ fn a_backlog_is_noticed_beside_a_larger_one_that_is_cut_off() {
         });
     }
 }
+
+/// Until the members are settled, no fact beyond a partial peer's scopes is named. These signers lie above those scopes.
+#[test]
+fn a_phone_gets_a_removal_from_above_its_teams_while_members_are_still_crossing() {
+    let scene = Scene::new();
+    let kept = Vec::from_iter((0..TEAMS - 1).step_by(4).map(|team| scene.scope(team).as_str()));
+    let kept = [&kept[..7], &["r0"]].concat();
+    let members = (0..1500).map(|number| scene.net.enroll(&scene.teams[number % TEAMS][0], Role::Device));
+    let members = Vec::from_iter(members.map(|member| member.enrollment()));
+    let removals =
+        [scene.roster(&scene.net.root, 4, TOP + 1, 2), scene.roster(&scene.coordinators[0], 8, TOP + 1, 2)];
+    both_ways(|order| {
+        let depot = scene.net.device(&scene.net.root, &scene.past);
+        let (phone, ahead) =
+            (caught_up(&scene.net, &scene.net.teams[0][2], &kept, &depot), scene.ahead(&members));
+        give(&ahead, &removals);
+        let [dialer, listener] = order([&phone, &ahead]);
+        scene.meet_for(1.0, dialer, listener);
+        assert!(count_held(&phone, &members) < members.len());
+        assert_eq!(count_held(&phone, &removals), removals.len());
+    });
+}
