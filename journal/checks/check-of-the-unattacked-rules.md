@@ -12,7 +12,7 @@ By someone who wrote none of those. **The attacks on these rules found no wrong 
 | the same, the test of bug 8701 | It only gains assertions |
 | fd913544, the set-up of the test of an unwritable folder | As strict. If the daemon made the folder again just before the file is made, the test would fail, not pass. A folder that cannot be removed now hangs it |
 
-**The older rule for the fleet's own peers is narrowed.** `facts_missed` could name any peer that the device had ever met. That meeting must now end after the last call that found room, in a run whose disk then became tight, or be in a run on damage. `test_nor_a_peer_of_the_fleet_that_it_met_only_while_it_had_room` failed before. One real run of 60 s with filling disks passes under it.
+**The older rule for the fleet's own peers is narrowed.** `facts_missed` could name any peer that the device had ever met. That meeting must now end after the last call that found room, in a run whose disk then became tight, or be in a run on damage. `test_nor_a_peer_of_the_fleet_that_it_met_only_while_it_had_room` failed before. One real run of 60 s with filling disks, and 205 such refusals, passes under it.
 
 ## The attacks
 

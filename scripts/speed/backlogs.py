@@ -56,7 +56,7 @@ def lay_out(programs: Path, work: Path, facts: int, backlog: int, teams: int) ->
     (folder / "scenario.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     (folder / "hosts").write_text("127.0.0.1:0\n")
     # With no --start it only gets ready.
-    play = ["fleet", "play", folder / "scenario.jsonl", "--hosts", folder / "hosts", "--index", "0", "--out", folder / "run"]
+    play: list[str | Path] = ["fleet", "play", folder / "scenario.jsonl", "--hosts", folder / "hosts", "--index", "0", "--out", folder / "run"]
     subprocess.run([programs / "meetsync-lab", *play, "--cache", folder, "--meetsync", programs / "meetsync"], check=True)
 
 
