@@ -637,7 +637,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2601](bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | fixed |
 | [2602](bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open (stop) |
 | [2603](bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open (stop) |
-| [2604](bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | open (stall) |
+| [2604](bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | fixed |
 | [2605](bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open (stall) |
 | [2606](bug-2606-seventeen-full-subtrees.md) | Seventeen full subtrees make every meeting `cut` | fixed |
 | [2607](bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | limit B |

@@ -1,8 +1,8 @@
 # Bug 2604: a new admin stops a partial device's answers until its next meeting
 
-Status: open (stall). An admin who reaches only a partial device during its call stops its answers about her teams until the next meeting. On 0.2.0, so does her revocation.
+Status: fixed
 
-**Found by** the history checker, in short runs of 0.2.0. **Partly fixed.** A partial device is to answer as a whole one would, or refuse as `not_kept`. The refusal is safe, and one meeting with a witness ends it.
+**Found by** the history checker, in short runs of 0.2.0. A partial device is to answer as a whole one would, or refuse as `not_kept`. The refusal is safe, and one meeting with a witness ends it.
 
 What a partial device keeps is worked out from the admins and devices that it holds (`trust/kept.rs`). A new one adds its subtree, on which no meeting has agreed.
 
@@ -21,6 +21,6 @@ It costs no byte and no refusal, and works with a leader of 0.2.0.
 
 **Tests.** `a_new_admin_that_reaches_the_caller_during_a_meeting_leaves_nothing_unsettled` and `nor_does_one_that_reaches_either_side_or_both_whoever_calls` both failed before.
 
-**Left.** If the admin reached only the partial caller, in mid-meeting, that refuses about her teams until its next meeting. It cannot tell a leader that lacks her from one that has just heard of her fall. `a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer` is marked.
+**The third case.** If the admin reached only the partial caller, in mid-meeting, that refused about her teams until its next meeting. It could not tell a leader that lacks her from one that has just heard of her fall. Every meeting with a partial device [now compares all heads](../decisions/lean-devices.md), and the answer rests on those. `a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer` is no longer marked. A peer of 0.2.0 compares no heads, so the refusal remains after a meeting with one.
 
 An independent check gave either real daemon new admins at random flights of meetings with a partial device. None was left unsettled, unless the caller ran 0.2.0.

@@ -217,9 +217,9 @@ bulletin_every = "{bulletin_every}"
 # has been cut off for longer, and this device's date must be right.
 news_within = "{news_within}"
 
-# Up to 8 scopes to keep, such as ["north"], beside the admins and devices of the whole network. It can
+# Up to 8 scopes to keep, such as ["north"], beside all admins, devices and teams' latest rosters. It can
 # be widened later, up to [""] for everything, but never narrowed. With none, the store goes on keeping
-# what it does, and a new one keeps everything. Drivers and depots must keep everything.
+# what it does, and a new one keeps everything. `compact` drops other scopes' replaced rosters.
 keep = {keep}
 
 # A meeting in which nothing has moved for this long is given up.

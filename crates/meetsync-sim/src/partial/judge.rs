@@ -1,5 +1,7 @@
 //! Holds new and partial devices to the contract. It knows scopes and facts, and nothing of spans or messages.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 use meetsync::fact::{Body, Fact, Key, Role, Scope};
 use meetsync::{Caps, Error, Fault, Report, Staleness};
@@ -31,7 +33,7 @@ impl Fleet {
         let phone = &self.phones[index];
         let (Some(device), Some(status)) = (&phone.device, phone.status()) else { return Ok(()) };
         let Some(held) = status.stale.is_none().then(|| phone.held()).flatten() else { return Ok(()) };
-        let whole = self.with_whole_set(phone, &held)?;
+        let (whole, unseen) = self.with_whole_set(phone, &held)?;
         let rosters = TEAMS.map(scope).map(|team| (whole.roster(&team), team));
         let roster_of =
             |team: &Scope| rosters.iter().find(|(_, it)| it == team).and_then(|(roster, _)| roster.clone());
@@ -39,6 +41,7 @@ impl Fleet {
             TEAMS.map(|team| Question::Allowed(key, scope(team))).into_iter().chain([Question::Trusted(key)])
         });
         for question in about_keys.chain(TEAMS.map(scope).map(Question::Roster)) {
+            let is_kept = question.team().is_none_or(|team| phone.keeps(team));
             match question.put_to(device) {
                 Reply::Verdict(key, answer) => {
                     let members = question.team().map(|team| roster_of(team).unwrap_or_default().1);
@@ -50,6 +53,13 @@ impl Fleet {
                         answer.value == right,
                         "says {answer:?} to {question:?}"
                     );
+                    if answer.value && unseen.contains(&key) {
+                        self.recorder.count(if is_kept {
+                            "limit H: a yes"
+                        } else {
+                            "limit H: a yes for another scope's team"
+                        });
+                    }
                 }
                 Reply::Roster(team, answer) => {
                     let given = answer.value.map(|roster| (roster.version, roster.members));
@@ -64,7 +74,11 @@ impl Fleet {
                     let is_unkept = matches!(error, Error::Stale(Staleness::NotKept));
                     let is_true = !is_unkept || !phone.is_bound_to_answer(&held, &question);
                     promise!(phone, RefusalsAreHonest, is_true, "keeps all that {question:?} needs");
-                    self.recorder.count(if is_unkept { "refused: not kept" } else { "refused: otherwise" });
+                    self.recorder.count(match (&question, is_unkept) {
+                        (Question::Roster(_), true) => "refused: another scope's roster, in conflict",
+                        (_, true) => "refused: not kept",
+                        (_, false) => "refused: otherwise",
+                    });
                     continue;
                 }
             }
@@ -80,6 +94,7 @@ impl Fleet {
             );
             self.recorder.count(match (status.caught_up, status.keep.is_empty()) {
                 (false, _) => "answered before catching up",
+                (true, false) if !is_kept => "answered by a partial device, about another scope's team",
                 (true, false) => "answered by a partial device",
                 (true, true) => "answered by a whole device",
             });
@@ -87,8 +102,8 @@ impl Fleet {
         Ok(())
     }
 
-    /// What it holds, and the whole set of the last round that it must know.
-    fn with_whole_set(&self, phone: &Phone, held: &Model) -> Checked<Model> {
+    /// What it holds, and the whole set of the last round that it must know. Then the keys whose revocations limit H excuses.
+    fn with_whole_set(&self, phone: &Phone, held: &Model) -> Checked<(Model, Vec<Key>)> {
         let above = held.grants_of(phone.member.key()).flat_map(|grant| &grant.above).collect_vec();
         let briefings =
             phone.witnesses.iter().filter(|(key, _)| above.contains(&key) && !phone.has_lost_past);
@@ -121,7 +136,7 @@ impl Fleet {
         let (unseen, due): (Vec<Fact>, Vec<Fact>) =
             whole.accepted().into_iter().partition(|fact| fact.revoked_key().is_some_and(is_out_of_sight));
         unseen.iter().for_each(|_| self.recorder.count(LIMIT_H));
-        Ok(held.with(&due))
+        Ok((held.with(&due), unseen.iter().filter_map(Fact::revoked_key).collect()))
     }
 
     pub(super) fn check_reports(&self, ends: [usize; 2], reports: &[Report; 2]) -> Checked {
@@ -175,10 +190,22 @@ impl Fleet {
         for fact in whole.live().filter(is_honest).filter(|fact| phone.keeps_fact(whole, fact)) {
             promise!(phone, DevicesConverge, held.holds(fact), "still lacks {fact:?}");
         }
+        for fact in whole.live().filter(is_honest).filter(|fact| is_only_head(whole, fact)) {
+            // The same list signed twice is one document.
+            let is_same = |it: &Fact| it.body() == fact.body() && held.chain(it).eq(whole.chain(fact));
+            promise!(phone, DevicesConverge, held.live().any(is_same), "still lacks the head {fact:?}");
+        }
         // With a small cap it may keep a wider subtree.
         if phone.settings.caps.kept_keys == Caps::default().kept_keys {
-            let surplus =
-                held.live().find(|fact| fact.as_roster().is_some() && !phone.keeps_fact(&held, fact));
+            // It takes another scope's roster only while it holds no higher one by that chain.
+            let (mut highest, arrivals) = (HashMap::new(), phone.arrivals().unwrap_or_default());
+            let surplus = arrivals.iter().filter(|fact| held.is_live(fact)).find(|fact| {
+                let Some(roster) = fact.as_roster().filter(|_| !phone.keeps_fact(&held, fact)) else {
+                    return false;
+                };
+                highest.insert((held.chain(fact).collect_vec(), &roster.team), roster.version)
+                    > Some(roster.version)
+            });
             promise!(
                 phone,
                 NoFloodUnbounded,
@@ -243,6 +270,22 @@ impl Fleet {
     }
 }
 
+/// Whether `fact` is a roster, and its chain has signed no other of that version or a higher one.
+fn is_only_head(model: &Model, fact: &Fact) -> bool {
+    let Some(roster) = fact.as_roster() else { return false };
+    let is_rival = |other: &&Fact| {
+        other.as_roster().is_some_and(|it| it.team == roster.team && it.version >= roster.version)
+            && model.chain(other).eq(model.chain(fact))
+    };
+    model.live().filter(is_rival).count() == 1
+}
+
+fn is_top_in_force(model: &Model, team: &Scope) -> bool {
+    let versions =
+        model.live().filter_map(Fact::as_roster).filter(|it| it.team == *team).map(|it| it.version);
+    versions.max() == model.roster(team).map(|(version, _)| version)
+}
+
 impl Phone {
     /// Whether it refuses about `team` after trouble with its disk, and has missed facts, or lacks a roster or an admin
     /// of it that was `handed_in`.
@@ -290,10 +333,10 @@ impl Phone {
         let is_kept = |grant: &Grant| grant.role != Role::Subkey || self.keeps_subkey(held, grant);
         self.keeps(&Scope::ALL)
             || match question {
-                Question::Roster(team) => self.keeps(team),
+                Question::Roster(team) => self.keeps(team) || is_top_in_force(held, team),
                 Question::Trusted(key) => held.revoked.contains(key) || held.live_grants(*key).any(is_kept),
                 Question::Allowed(key, team) => {
-                    self.keeps(team)
+                    (self.keeps(team) || is_top_in_force(held, team))
                         && held.is_trusted_peer(*key)
                         && held.roster(team).is_some_and(|it| it.1.contains(key))
                 }

@@ -76,6 +76,10 @@ impl Fleet {
             (caps.least_slice, caps.sketched_slice, caps.own_teams_first_from, caps.batch_bytes) =
                 (4, 8, 1, 500);
         }
+        // It takes no draw, so that a seed keeps its events.
+        if seed % 2 == 1 {
+            caps.heads_per_page = 1 + seed as usize / 2 % 3;
+        }
         let generator = Generator::new(rng.fork(), Registry::default());
         let mut phones = Vec::new();
         for (index, member) in members.into_iter().enumerate() {

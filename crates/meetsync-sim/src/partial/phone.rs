@@ -105,11 +105,15 @@ impl Phone {
         self.settings.keep.iter().any(|kept| kept.holds(scope))
     }
 
+    pub fn arrivals(&self) -> Option<Vec<Fact>> {
+        Some(self.device.as_ref()?.arrivals(0, usize::MAX).ok()?.facts)
+    }
+
     pub fn held(&self) -> Option<Model> {
         let device = self.device.as_ref()?;
         let pending: Vec<Fact> =
             device.pending_facts().ok()?.flatten().chain(device.stray_notices().ok()?).collect();
-        Some(model_of(&device.arrivals(0, usize::MAX).ok()?.facts).carrying(&pending))
+        Some(model_of(&self.arrivals()?).carrying(&pending))
     }
 
     /// Its key and the round that it knows, if it has caught up. It knows no more than the peer that it did so from.

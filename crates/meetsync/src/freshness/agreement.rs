@@ -7,8 +7,10 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Hearsay;
+use crate::Caps;
 use crate::fact::{Key, Scope};
-use crate::store::address::{Span, Spans};
+use crate::fair_queue::cap_spans;
+use crate::store::address::{Span, Spans, Tier};
 use crate::store::{Generation, Position, Subtree};
 
 /// The spans on which one meeting has agreed so far with a witness.
@@ -56,11 +58,27 @@ pub struct CoveredHeads {
     spans: Spans,
     /// The hashes of the teams that are excepted, in order. A collision only costs a refusal.
     lacking: Vec<[u8; 8]>,
+    /// Where it has had all that the witness lists, vouched for or not. Only catching up on heads asks.
+    #[serde(skip)]
+    pub(crate) had: Spans,
 }
 
 impl CoveredHeads {
-    pub(crate) fn new(spans: Spans, lacking: Vec<&Scope>) -> Self {
-        Self { spans, lacking: lacking.into_iter().map(team_hash).sorted().dedup().collect() }
+    pub(crate) fn new(
+        caps: &Caps,
+        spans: Spans,
+        lacking: Vec<&Scope>,
+        unlisted: &[Subtree],
+        had: Spans,
+    ) -> Self {
+        let lacking = lacking.into_iter().map(team_hash).sorted().dedup().collect();
+        Self { spans, lacking, had }.without(caps, unlisted)
+    }
+
+    pub(crate) fn without(mut self, caps: &Caps, subtrees: &[Subtree]) -> Self {
+        subtrees.iter().for_each(|subtree| self.spans.remove(Tier::Rest.subtree(subtree)));
+        cap_spans(&mut self.spans, caps.kept_spans, caps.kept_span_bytes);
+        self
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -38,6 +38,8 @@ pub(crate) struct Agreements {
     pub was_refused: bool,
     /// The keys that a peer above them has called revoked, each with the end of that meeting, latest first.
     pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
+    /// While a partial store catches up on heads: where it has had a witness's.
+    heads_had: Arc<(Generation, Spans)>,
 }
 
 impl Agreements {
@@ -85,6 +87,22 @@ impl Agreements {
                 self.team_words.add(&evicted, self.period, self.caps.team_word_bytes);
             }
         }
+    }
+
+    /// Adds where a meeting has brought all of a witness's heads, and returns whether that is now so everywhere. A weak link
+    /// takes many meetings for it.
+    pub fn add_heads_had(&mut self, generation: Generation, had: &Spans) -> bool {
+        let (of, all) = Arc::make_mut(&mut self.heads_had);
+        if std::mem::replace(of, generation) != generation {
+            all.clear();
+        }
+        all.extend(had.iter().cloned());
+        cap_spans(all, self.caps.kept_spans, self.caps.kept_span_bytes);
+        let has_all = all.gaps(&Tier::Rest.span()).next().is_none();
+        if has_all {
+            all.clear();
+        }
+        has_all
     }
 
     /// For one question about `scopes`: the same, with their team words among the others. `None` if there are none.
@@ -178,7 +196,7 @@ impl Agreement {
         old.witness == self.witness
             && (self.is_whole() || !old.is_whole())
             && old.spans.iter().all(|span| self.spans.gaps(span).next().is_none())
-            && (old.meeting == self.meeting || self.is_exhaustive || self.heads.includes(&old.heads))
+            && (old.meeting == self.meeting || self.is_whole() || self.heads.includes(&old.heads))
             && old.shown.iter().all(|part| self.shown.gaps(part).next().is_none())
     }
 

@@ -26,6 +26,13 @@ impl Agreement {
 }
 
 impl AnswerContext<'_> {
+    /// Below a conflict the device may lack any version. A revocation can uncover one at any time.
+    pub(super) fn can_rest_on_heads(&self, team: &Scope) -> Result<bool, NoAnswer> {
+        let trust = &self.trust;
+        Ok(trust.highest_version(team)? == trust.apparent_roster(team)?.map(|it| it.version)
+            && trust.admins_of(team, trust.view().caps().team_admins)?.is_some())
+    }
+
     /// The newest agreement whose heads stand in for the rosters of `team` from version `lowest` up.
     pub(super) fn support_by_heads(
         &self,
@@ -35,13 +42,7 @@ impl AnswerContext<'_> {
     ) -> Result<Option<usize>, NoAnswer> {
         let trust = &self.trust;
         let may_do = |it: &Agreement| it.heads.may_cover(team) && has_say(it);
-        if !self.agreements.iter().any(|it| may_do(it)) {
-            return Ok(None);
-        }
-        // Below a conflict the device may lack any version. A revocation can uncover one at any time.
-        let is_top_in_force =
-            trust.highest_version(team)? == trust.apparent_roster(team)?.map(|it| it.version);
-        if !is_top_in_force || trust.admins_of(team, trust.view().caps().team_admins)?.is_none() {
+        if !self.agreements.iter().any(|it| may_do(it)) || !self.can_rest_on_heads(team)? {
             return Ok(None);
         }
         let basis = trust.basis_of_team(team, lowest, |_| Ok(false), || Ok(Vec::new()))?;

@@ -121,8 +121,8 @@ too many came to remember them all: give it them all, and then declare that they
     NoMembersSecret,
     /// It keeps only some scopes, and the answer could depend on another.
     #[error(
-        "it keeps only some scopes, and this answer could depend on another: that of the team, of the key or of a \
-         member on the roster; ask a whole device, or add that scope to `keep`. Only a whole device denies a key \
+        "it keeps only some scopes, and this answer could depend on another: that of the key, of a member on the \
+         roster, or of the team if its highest version is in conflict; ask a whole device, or add that scope to `keep`. Only a whole device denies a key \
          that is unknown or cut off; if it is a new key of a kept scope, meet a device that knows it"
     )]
     NotKept,

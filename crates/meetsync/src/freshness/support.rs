@@ -227,7 +227,8 @@ impl AnswerContext<'_> {
         lowest: u64,
         rests_on: RestsOn,
     ) -> Result<Support, NoAnswer> {
-        if !self.answers_for(team) {
+        let is_kept = self.answers_for(team);
+        if !is_kept && (rests_on == RestsOn::AgreedRosters || !self.can_rest_on_heads(team)?) {
             return Ok(Err(Staleness::NotKept));
         }
         // The spans of its team's subkeys also hold every roster below its sponsor.
@@ -241,9 +242,16 @@ impl AnswerContext<'_> {
         }
         self.support_for_all_of(Subject::Team(team, lowest), |may_count| {
             let has_say = |it: &Agreement| it.speaks_for(team) && may_count(it);
-            match self.support_for_versions(team, lowest, &has_say)? {
+            let by_rosters = match is_kept {
+                true => self.support_for_versions(team, lowest, &has_say)?,
+                false => Err(self.not_agreed(None)),
+            };
+            match by_rosters {
                 Err(why) if rests_on == RestsOn::AgreedRostersOrHeads => {
-                    Ok(self.support_by_heads(team, lowest, &has_say)?.ok_or(why))
+                    // Only a witness for the heads of all scopes vouches for any. A whole device still goes by its scopes.
+                    let has_say: HasSay =
+                        if self.trust.view().keep().is_some() { may_count } else { &has_say };
+                    Ok(self.support_by_heads(team, lowest, has_say)?.ok_or(why))
                 }
                 support => Ok(support),
             }

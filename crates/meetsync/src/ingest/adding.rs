@@ -1,5 +1,6 @@
 //! Takes facts from the device's own operator, or from a snapshot: all that are valid, and as pending those that may be.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
@@ -140,14 +141,13 @@ impl Ledger {
     }
 
     fn await_added<'f>(&self, declined: impl Iterator<Item = &'f Fact> + Clone, batch: FactId) -> Result<()> {
-        let (anywhere, keep) = (Subtree::default(), self.store().keep());
-        let is_kept = |fact: &&Fact| fact.as_roster().zip(keep).is_none_or(|(it, keep)| keep.holds(&it.team));
+        let anywhere = Subtree::default();
         let vias: HashMap<_, _> =
             declined.clone().filter_map(|fact| Some((fact.id(), fact.via()?))).collect();
         let depth = |fact: &&Fact| {
             std::iter::successors(fact.via(), |id| vias.get(id).copied()).take(MAX_CHAIN + 1).count()
         };
-        let signers_first = declined.filter(is_kept).sorted_by_cached_key(depth);
+        let signers_first = declined.sorted_by_cached_key(depth);
         self.await_facts(signers_first.map(|fact| (fact, &anywhere)), Source::Other(Cause::Import(batch)))
     }
 
@@ -198,6 +198,15 @@ impl Ledger {
             if let (Ok(fact), Intake::Pending) = (fact, &intake) {
                 *intake = commit_builder.settle(fact)?;
             }
+        }
+        // A partial store answers from the heads of other scopes, so it takes them as if a peer had brought them. It does
+        // not acknowledge them, since it passes one on only until a higher one comes.
+        let is_unkept = |(_, intake): &(_, &Intake)| **intake == Intake::Refused(Refusal::NotKept);
+        let unkept =
+            checked.iter().zip(&intakes).filter(is_unkept).filter_map(|(fact, _)| fact.as_ref().ok());
+        let rosters = unkept.filter_map(|fact| Some((Reverse(fact.as_roster()?.version), fact)));
+        for (_, roster) in rosters.sorted_by_key(|(version, _)| *version) {
+            commit_builder.admit(roster, FactSource::Peer)?;
         }
         let is_cut_short = commit_builder.is_cut_short;
         if *are_of_snapshot && self.second_copy.is_none() {

@@ -40,12 +40,15 @@ impl Ledger {
         let (mut deciding, mut spare) = (Vec::new(), Vec::new());
         let is_held =
             |name: &RosterName| view.has_roster(&name.chain, &name.team, name.version, name.members);
+        let is_head = |name: &RosterName| {
+            view.head(&name.chain, &name.team)
+                .map(|held| held.is_none_or(|held| held.version <= name.version))
+        };
         for names in held.names.chunk_by(RosterName::is_beside) {
             let team = &names[0].team;
-            if view.keep().is_some_and(|keep| !keep.holds(team))
-                || (is_held(&names[0])?
-                    && view.contested_rosters(team)?.next_chain()?.is_none()
-                    && !has_rival(names))
+            if is_held(&names[0])?
+                && view.contested_rosters(team)?.next_chain()?.is_none()
+                && !has_rival(names)
             {
                 continue;
             }
@@ -54,7 +57,10 @@ impl Ledger {
             for name in names {
                 if !is_held(name)? {
                     let decides = std::mem::take(&mut is_highest) && Some(name.version) >= in_force;
-                    if decides { &mut deciding } else { &mut spare }.push(name.clone());
+                    // Of other scopes, nobody would bring a partial store anything but heads.
+                    if decides || view.keep().is_none_or(|keep| keep.holds(team)) || is_head(name)? {
+                        if decides { &mut deciding } else { &mut spare }.push(name.clone());
+                    }
                 }
             }
         }

@@ -367,7 +367,8 @@ pub(crate) fn is_gap((chain, ..): &LackedRoster) -> bool {
     matches!(chain[..], [NOT_RECEIVED | LOST])
 }
 
-fn is_warning(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool> {
+/// Whether a witness that has `lacked` these knows of a missing roster that could decide about any team.
+pub(crate) fn is_warning(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool> {
     Ok(lacked.iter().any(is_gap) || names_deciding_roster(trust, lacked)?)
 }
 
@@ -377,7 +378,6 @@ fn names_deciding_roster(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool>
     for roster @ (chain, team, version, members) in lacked {
         if members.is_some()
             && (*version, *members) != ANY_ROSTER
-            && trust.view().keep().is_none_or(|keep| keep.holds(team))
             && trust.view().lacks_too(roster)?
             && trust.is_live(chain)?
             && trust.apparent_roster(team)?.is_none_or(|in_force| in_force.version <= *version)

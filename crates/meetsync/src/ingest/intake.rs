@@ -35,9 +35,10 @@ pub enum Refusal {
     /// The disk has room only for revocations.
     #[error("the disk has room only for a fair share of revocations; free some space and try again")]
     DiskFull,
-    /// The device keeps only some scopes, and would never pass it on.
+    /// The device keeps only some scopes, and may never pass it on. It still answers from a roster that is its team's latest.
     #[error(
-        "this device does not keep its scope, or lacks its signer's enrollment; give it to a whole device, or add that scope to `keep`"
+        "this device does not keep its scope, or lacks its signer's enrollment; give it to a whole device, or add that scope to \
+         `keep`. If it is a team's latest roster, the device uses it all the same, until a later one replaces it"
     )]
     NotKept,
 }

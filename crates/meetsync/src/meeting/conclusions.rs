@@ -42,7 +42,7 @@ impl Conclusions {
     ) {
         let (progress, owes_facts) =
             (exchange.progress(), exchange.owes_late_facts() || exchange.owes_orphans());
-        let owes = owes_facts || exchange.is_surveying();
+        let owes = owes_facts || exchange.is_surveying() || exchange.heads().are_owed();
         let has_swapped_orphans = exchange.has_swapped_orphans();
         let may_lack_orphans = exchange.may_lack_orphans();
         let speaks_for_all = exchange.has_every_revocation_of_peer();
@@ -89,7 +89,7 @@ impl Conclusions {
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
-                has_all_of_witness: progress.has_all_of_peer(),
+                has_all_of_witness: progress.has_all_of_peer() && !exchange.heads().may_lack_any(),
                 full_at_witness,
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 heads: exchange.heads().covered(host, &exchange.full_at_peer()),

@@ -16,6 +16,9 @@ pub struct Coverage {
     pub briefing: Option<Briefing>,
     /// `None` in a whole store.
     pub keep: Option<Keep>,
+    /// A partial store has had a witness's heads of all scopes, since it last caught up. It is written last in the manifest.
+    #[serde(skip)]
+    pub has_all_heads: bool,
 }
 
 /// The scopes that a **partial** store keeps, beside all admins and devices. They are sorted, and none holds another.
@@ -99,6 +102,16 @@ impl Store {
     pub fn has_unseen_scopes(&self) -> bool {
         let manifest = self.manifest_cache.read();
         !manifest.caught_up && manifest.unconfirmed_branch.as_ref().is_some_and(|keys| keys.is_empty())
+    }
+
+    /// Whether it is whole, or has caught up on the heads of the other scopes too.
+    pub fn has_all_heads(&self) -> bool {
+        let manifest = self.manifest_cache.read();
+        self.keep().is_none() || (manifest.caught_up && manifest.has_all_heads)
+    }
+
+    pub fn mark_has_all_heads(&self, view: &View) -> Result<()> {
+        self.update_manifest(view, |manifest| manifest.coverage.has_all_heads = manifest.caught_up)
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {

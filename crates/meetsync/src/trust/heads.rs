@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use super::Trust;
 use super::memo::LogPoint;
-use crate::fact::Key;
+use crate::fact::{Key, Scope};
 use crate::store::{Result, RosterHead, Subtree, SubtreeSet, Topic};
 
 /// No setting makes a list longer than this.
@@ -20,14 +20,32 @@ pub(crate) const MAX_LISTED_HEADS: usize = 1 << 16;
 /// An admin is first read up to so many heads and enrollments of admins, and then up to so many times as many.
 const FIRST_READ: usize = 2;
 const GROWTH: usize = 4;
+/// An unread admin's sample exceeds her steps by this part, so that it stays too large if a few steps are freed.
+const SAMPLE_SLACK_PART: usize = 4;
 const READS_PER_PAUSE: usize = 256;
 
 pub(crate) struct HeadList {
     /// In order of address. Some may lie in `unlisted`.
     pub heads: Vec<ListedHead>,
     pub unlisted: SubtreeSet,
+    /// The admins that it had no steps left for.
+    unread: Vec<Waiting>,
 }
 
+/// The list for a meeting with a partial device, which gets other scopes' rosters in no other way. If the heads of an
+/// unlisted subtree stopped travelling, two such devices would go on vouching for each other's old ones. So it also has
+/// more heads of each unread admin than there were steps for, and whoever takes those finds the same subtree too large.
+pub(crate) struct AllHeads {
+    pub list: HeadList,
+    pub digest: [u8; 32],
+    as_of: LogPoint,
+    samples: HashMap<Subtree, Sample>,
+}
+
+/// How many of an unread admin's first heads were looked for, and those that she has.
+type Sample = (usize, Arc<[Arc<RosterHead>]>);
+
+#[derive(Clone)]
 pub(crate) struct ListedHead {
     pub head: Arc<RosterHead>,
     /// How long the whole list would have to be for its chain's even share to reach this head. A flood's are high.
@@ -67,19 +85,66 @@ impl Waiting {
 }
 
 impl Trust<'_> {
+    /// What [`Self::all_heads`] gives, if that takes no read.
+    pub(crate) fn all_heads_at_hand(&self) -> Option<Arc<AllHeads>> {
+        let topics = [Topic::AnyRoster, Topic::Admins, Topic::RevokedAdmins];
+        let known = self.memos.all_heads.lock().clone();
+        known.filter(|known| topics.into_iter().all(|topic| self.has_same_since(topic, &known.as_of)))
+    }
+
+    pub(crate) fn all_heads(&self, pause: &dyn Fn()) -> Result<Arc<AllHeads>> {
+        if let Some(known) = self.all_heads_at_hand() {
+            return Ok(known);
+        }
+        let (mut list, before) = (self.heads(pause)?, self.memos.all_heads.lock().clone());
+        let mut samples = HashMap::new();
+        for Waiting { admin, parts, spent, .. } in std::mem::take(&mut list.unread) {
+            let count = (spent + spent / SAMPLE_SLACK_PART + 1).min(MAX_LISTED_HEADS - list.heads.len());
+            let known = before.as_ref().and_then(|all| Some((all.samples.get(&admin)?, &all.as_of)));
+            let sample = match known {
+                Some((sample, as_of)) if sample.0 >= count && self.has_signed_nothing(&admin, as_of) => {
+                    sample.clone()
+                }
+                _ => {
+                    let teams = self.view.teams_signed_by(&admin, count)?;
+                    let earlier = known.map(|((_, heads), as_of)| (&heads[..], as_of));
+                    (count, self.heads_for(&admin, &teams, earlier, pause)?.into())
+                }
+            };
+            list.heads.extend(ranked(&sample.1, parts).take(count));
+            samples.insert(admin, sample);
+            if samples.len() % READS_PER_PAUSE == 0 {
+                pause();
+            }
+        }
+        list.heads.sort_by(|a, b| a.head.chain.cmp(&b.head.chain));
+        let mut digest = blake3::Hasher::new();
+        for some in list.heads.chunks(READS_PER_PAUSE) {
+            digest.update(&RosterHead::bytes_of(some.iter().map(|listed| &*listed.head)));
+        }
+        let as_of = LogPoint::of(&self.view);
+        let all = Arc::new(AllHeads { list, digest: digest.finalize().into(), as_of, samples });
+        if self.view.cache_point().is_some() {
+            *self.memos.all_heads.lock() = Some(all.clone());
+        }
+        Ok(all)
+    }
+
     /// Calls `pause` now and then while it reads.
     pub(crate) fn heads(&self, pause: &dyn Fn()) -> Result<HeadList> {
         let (caps, before) = (self.view.caps(), self.memos.heads.lock().clone());
         let (mut read, mut steps) = (ReadAdmins::new(), caps.listed_heads.min(MAX_LISTED_HEADS));
-        let mut list = HeadList { heads: Vec::new(), unlisted: SubtreeSet::default() };
+        let mut list = HeadList { heads: Vec::new(), unlisted: SubtreeSet::default(), unread: Vec::new() };
         let mut queue = BinaryHeap::from_iter(self.live_below(&Subtree::default(), self.roots(), 1)?);
         let mut visits = 0;
-        while let Some(Reverse(Waiting { admin, parts, spent, .. })) = queue.pop() {
+        while let Some(Reverse(waiting)) = queue.pop() {
+            let (admin, parts, spent) = (waiting.admin.clone(), waiting.parts, waiting.spent);
             visits += 1;
             if visits % READS_PER_PAUSE == 0 {
                 pause();
             }
             if list.unlisted.holds(&admin) {
+                list.unread.push(waiting);
                 continue;
             }
             let most = (spent * GROWTH).max(FIRST_READ).min(spent + steps);
@@ -87,14 +152,13 @@ impl Trust<'_> {
             match &*signed {
                 Signed::All { heads, admins, .. } if heads.len() + admins.len() <= most => {
                     steps -= (heads.len() + admins.len()).saturating_sub(spent);
-                    let listed = |(head, count): (&Arc<RosterHead>, u64)| ListedHead {
-                        head: head.clone(),
-                        rank: parts.saturating_mul(count),
-                    };
-                    list.heads.extend(heads.iter().zip(1..).map(listed));
+                    list.heads.extend(ranked(heads, parts));
                     queue.extend(self.live_below(&admin, admins, parts)?);
                 }
-                _ if most == spent => _ = list.unlisted.insert(&admin, caps.unlisted_subtrees),
+                _ if most == spent => {
+                    list.unlisted.insert(&admin, caps.unlisted_subtrees);
+                    list.unread.push(waiting);
+                }
                 _ => {
                     steps -= most - spent;
                     queue.push(Waiting::new(admin.clone(), parts, most));
@@ -133,11 +197,9 @@ impl Trust<'_> {
         pause: &dyn Fn(),
     ) -> Result<Arc<Signed>> {
         let (view, now) = (self.view(), LogPoint::of(self.view()));
-        let stands =
-            |topic, as_of: &LogPoint| as_of.generation == now.generation && view.has_same(topic, as_of.end);
         let is_current = |known: &&Arc<Signed>| match &***known {
             Signed::MoreThan(least, as_of) => *least >= most && as_of.generation == now.generation,
-            Signed::All { as_of, .. } => admin.last().is_some_and(|key| stands(Topic::SignedBy(key), as_of)),
+            Signed::All { as_of, .. } => self.has_signed_nothing(admin, as_of),
         };
         if let Some(known) = known.filter(is_current) {
             return Ok(known.clone());
@@ -147,20 +209,55 @@ impl Trust<'_> {
         let Some(admins) = admins.transpose()?.flatten() else {
             return Ok(Arc::new(Signed::MoreThan(most, now)));
         };
+        let earlier = match known.map(|known| &**known) {
+            Some(Signed::All { heads, as_of, .. }) => Some((&heads[..], as_of)),
+            _ => None,
+        };
+        Ok(Arc::new(Signed::All {
+            heads: self.heads_for(admin, &teams, earlier, pause)?,
+            admins,
+            as_of: now,
+        }))
+    }
+
+    /// It reads only those that may have changed since the `earlier` ones were read.
+    fn heads_for(
+        &self,
+        admin: &Subtree,
+        teams: &[Scope],
+        earlier: Option<(&[Arc<RosterHead>], &LogPoint)>,
+        pause: &dyn Fn(),
+    ) -> Result<Vec<Arc<RosterHead>>> {
         let mut heads = Vec::with_capacity(teams.len());
-        for (count, team) in (1..).zip(&teams) {
-            if let Some(Signed::All { heads: earlier, as_of, .. }) = known.map(|known| &**known)
-                && stands(Topic::Rosters(team), as_of)
+        for (count, team) in (1..).zip(teams) {
+            if let Some((earlier, as_of)) = earlier
+                && self.has_same_since(Topic::Rosters(team), as_of)
                 && let Ok(place) = earlier.binary_search_by(|head| head.team.cmp(team))
             {
                 heads.push(earlier[place].clone());
                 continue;
             }
-            heads.extend(view.head(admin, team)?.map(Arc::new));
+            heads.extend(self.view.head(admin, team)?.map(Arc::new));
             if count % READS_PER_PAUSE == 0 {
                 pause();
             }
         }
-        Ok(Arc::new(Signed::All { heads, admins, as_of: now }))
+        Ok(heads)
     }
+
+    fn has_signed_nothing(&self, admin: &Subtree, since: &LogPoint) -> bool {
+        admin.last().is_some_and(|key| self.has_same_since(Topic::SignedBy(key), since))
+    }
+
+    fn has_same_since(&self, topic: Topic, point: &LogPoint) -> bool {
+        point.generation == self.view.generation() && self.view.has_same(topic, point.end)
+    }
+}
+
+/// The heads of an admin whose even share is one in so many `parts`.
+fn ranked(heads: &[Arc<RosterHead>], parts: u64) -> impl Iterator<Item = ListedHead> {
+    heads
+        .iter()
+        .zip(1..)
+        .map(move |(head, count)| ListedHead { head: head.clone(), rank: parts.saturating_mul(count) })
 }

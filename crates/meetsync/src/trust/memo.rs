@@ -12,7 +12,7 @@ use quick_cache::sync::Cache;
 
 use super::InForce;
 use super::bulletins::NewestBulletins;
-use super::heads::ReadAdmins;
+use super::heads::{AllHeads, ReadAdmins};
 use super::kept::KeptMemos;
 use crate::fact::Scope;
 use crate::store::{Generation, Position, View};
@@ -43,6 +43,7 @@ pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
     pub(super) kept: KeptMemos,
     pub(super) heads: Mutex<Arc<ReadAdmins>>,
+    pub(super) all_heads: Mutex<Option<Arc<AllHeads>>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
     /// The same for the unsettled conflicts.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
@@ -56,6 +57,7 @@ impl Default for Memos {
             rosters: Cache::new(MAX_TEAMS),
             kept: KeptMemos::default(),
             heads: Mutex::default(),
+            all_heads: Mutex::default(),
             conflict_free: Mutex::default(),
             undisputed: Mutex::default(),
         }
@@ -65,7 +67,10 @@ impl Default for Memos {
 impl Memos {
     pub fn release_memory(&self) {
         self.in_force.clear();
-        *self.heads.lock() = Arc::default();
+        // Every meeting with a partial device needs the heads, and reading 2,500 of them again takes 0.2 s.
+        if self.all_heads.lock().is_none() {
+            *self.heads.lock() = Arc::default();
+        }
     }
 }
 

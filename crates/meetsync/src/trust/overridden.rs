@@ -15,6 +15,10 @@ impl Trust<'_> {
         team: &Scope,
         latest: Option<Conflict>,
     ) -> Result<Option<Conflict>> {
+        // Heads alone do not show which edits there have been.
+        if self.view.keep().is_some_and(|keep| !keep.holds(team)) {
+            return Ok(None);
+        }
         match (self.undone_edits(team)?, latest) {
             (None, Some(latest)) => {
                 Ok(self.maker_who_hides(&latest)?.map(|maker| Conflict { made_by: Some(maker), ..latest }))

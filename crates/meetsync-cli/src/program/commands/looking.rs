@@ -84,7 +84,10 @@ fn status_text(
     };
     let kept = match &device.keep[..] {
         [] => String::new(),
-        scopes => format!(": all admins and devices, and otherwise only {}", itertools::join(scopes, ", ")),
+        scopes => format!(
+            ": all admins and devices, every team's latest rosters, and otherwise only {}",
+            itertools::join(scopes, ", ")
+        ),
     };
     let answers = match (&device.stale, &device.partly_stale) {
         (Some(why), _) => format!("no, it is STALE: {why}"),

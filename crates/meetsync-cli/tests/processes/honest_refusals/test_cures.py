@@ -119,11 +119,16 @@ class OnAWholeDevice(ProcessTest):
     def test_not_agreed(self):
         self.start()
         peer = self.peer("--keep", "south")
+        # A partial gate takes that peer's word on rosters, but not on subkeys.
+        asked = self.member.sponsor("app", "--role", "subkey") if self.options else self.member
+        if self.options:
+            self.member.meet(self.root)
+            self.meet_a_witness()
         self.restart()
         self.gate.ok("meet", peer.address)
-        self.assert_refuses("not_agreed", f"meet {A_WITNESS} and that keeps that scope")
+        self.assert_refuses("not_agreed", f"meet {A_WITNESS} and that keeps that scope", asked.key, "--team", TEAM)
         self.meet_a_witness()
-        self.assert_answers(YES)
+        self.assert_answers(YES, asked.key, "--team", TEAM)
 
     def test_witness_untrusted(self):
         thief = self.root.sponsor("thief", "--scope", TEAM).serve()
@@ -218,9 +223,12 @@ class OnAWholeDevice(ProcessTest):
 
     def test_not_kept(self):
         self.start()
-        self.root.ok("roster", "sign", "south/c", self.member.key, "--even-if-stale", "--yes")
+        tablet = self.root.sponsor("tablet", "--scope", "south/c")
+        app = tablet.sponsor("app", "--role", "subkey")
+        tablet.meet(self.root)
+        self.root.ok("roster", "sign", "south/c", tablet.key, "--even-if-stale", "--yes")
         self.meet_a_witness()
-        question = self.member.key, "--team", "south/c"
+        question = app.key, "--team", "south/c"
         if self.options:
             self.assert_refuses("not_kept", "add that scope to `keep`", *question)
             self.restart(keep=["north", "south"])

@@ -68,7 +68,7 @@ class BeyondKeptScopes(ProcessTest):
         """The phone hears of so many devices that it keeps all below the coordinator, though it has none of the south yet."""
         self.assertEqual(phone.api("POST", "/v1/facts", {"facts": self.northern_enrollments(cora, KEPT_KEYS + 1)})[0], 200)
 
-    def test_a_subtree_that_is_kept_only_for_its_size_gives_no_answer_about_other_scopes(self):
+    def test_a_subtree_that_is_kept_only_for_its_size_gives_no_outdated_answer_about_other_scopes(self):
         cora, tablet = self.coordinator()
         outdated, _ = self.southern_roster(cora, 1, tablet), self.southern_roster(cora, 2)
         app, enrollment = self.enroll(tablet, "app", "--role", "subkey")
@@ -82,10 +82,10 @@ class BeyondKeptScopes(ProcessTest):
         one.ok("add", "--hex", outdated, "--hex", enrollment)
         self.reconcile(one, other)
         asked = (tablet.key, "--team", "land/south/c"), (app.key,), (other.key,)
-        self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, STALE, YES])
+        self.assertEqual([one.run("check", *it).returncode for it in asked], [NO, STALE, YES])
         self.assertIn("not_kept", one.run("--json", "check", app.key).stdout)
         self.reconcile(one, self.root)
-        self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, NO, YES])
+        self.assertEqual([one.run("check", *it).returncode for it in asked], [NO, NO, YES])
 
     def test_nobody_catches_up_on_a_scope_from_a_device_that_keeps_it_only_for_a_subtrees_size(self):
         cora, tablet = self.coordinator()

@@ -41,10 +41,12 @@ class WithPhone(ProcessTest):
         report = dialer.ok("meet", listener.address)
         self.assertEqual((report["outcome"], report["unsettled"]), ("partial", []))
 
-    def assert_answers_only_for_north(self, device):
+    def assert_denies_only_in_the_north(self, device):
         self.assertEqual(self.allowed(device, self.phone, "north/a"), YES)
         self.assertEqual(self.allowed(device, self.tablet, "north/a"), NO)
-        refused = device.run("--json", "check", self.tablet.key, "--team", "south/c")
+        self.assertEqual(self.allowed(device, self.tablet, "south/c"), YES)
+        # It may be a subkey of the tablet.
+        refused = device.run("--json", "check", self.phone.key, "--team", "south/c")
         self.assertEqual(refused.returncode, STALE)
         self.assertIn("not_kept", refused.stdout)
         self.assertNotEqual(device.ok("fleet")["stale"], {"reason": "not_kept"})
@@ -63,7 +65,7 @@ class PartialDevices(WithPhone):
     def test_it_answers_for_its_scope_also_after_a_kill(self):
         for _ in range(2):
             self.assert_reconciled(self.phone.serve(), self.root)
-            self.assert_answers_only_for_north(self.phone)
+            self.assert_denies_only_in_the_north(self.phone)
             self.assertIn("otherwise only north", self.phone.run("status").stdout)
             self.phone.daemon.kill()
             self.phone.daemon.wait()
@@ -84,7 +86,7 @@ class PartialDevices(WithPhone):
         self.root.ok("snapshot", snapshot)
         visitor.ok("provision", snapshot, "--keep", "north")
         self.assert_reconciled(visitor.serve(), self.root)
-        self.assert_answers_only_for_north(visitor)
+        self.assert_denies_only_in_the_north(visitor)
         self.tablet.ok("provision", snapshot)
         self.assertEqual(self.tablet.run("provision", snapshot, "--keep", "north").returncode, ERROR)
         self.assertEqual(self.tablet.ok("status")["keep"], [])

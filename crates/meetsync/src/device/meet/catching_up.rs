@@ -5,6 +5,7 @@ use itertools::Itertools;
 use crate::device::{Device, Error, Staleness};
 use crate::fact::{Fact, Key, Role};
 use crate::freshness::AnswerContext;
+use crate::ingest::is_warning;
 use crate::meeting::{Agreement, Hearsay, Past};
 use crate::store::Subtree;
 use crate::trust::Trust;
@@ -101,6 +102,23 @@ impl Device {
         // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
         Ok(self.0.ledger.mark_caught_up(trust, Some(doubted).filter(|keys| !keys.is_empty()))?)
+    }
+
+    /// Makes a partial device a witness for the heads of all scopes, once it has had those of one that lacks none.
+    pub(super) fn catch_up_on_heads(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
+        let (store, had) = (self.store(), std::mem::take(&mut agreement.heads.had));
+        if !store.is_caught_up() {
+            // It has its own rules for whose word counts, and they know no heads.
+            agreement.heads = Default::default();
+        } else if !had.is_empty()
+            && store.is_confirmed()
+            && !store.has_all_heads()
+            && !is_warning(trust, &agreement.lacked_by_witness)?
+            && self.0.agreements.lock().add_heads_had(agreement.generation, &had)
+        {
+            store.mark_has_all_heads(trust.view())?;
+        }
+        Ok(())
     }
 
     /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses

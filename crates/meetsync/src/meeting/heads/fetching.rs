@@ -14,7 +14,6 @@ use super::wire::{
 use crate::Caps;
 use crate::fact::Scope;
 use crate::fact::limits::MAX_CHAIN;
-use crate::fair_queue::cap_spans;
 use crate::freshness::CoveredHeads;
 use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
@@ -36,6 +35,10 @@ pub struct Fetching {
     names: Names,
     vouches: bool,
     unlisted: Vec<Subtree>,
+    /// Either side is partial.
+    is_lean: bool,
+    /// If so, the subtrees in which this side has no room. It cannot come to cover the heads there, and says so itself.
+    without_room: Spans,
     /// The span of each of the peer's pages.
     pages: Vec<Span>,
     turns: Vec<u8>,
@@ -58,8 +61,8 @@ pub struct Fetching {
 }
 
 impl Fetching {
-    pub fn new(host: &Host, own: &Offering, index: Index) -> Result<Self> {
-        let Index { vouches, unlisted: List(unlisted), pages: List(theirs) } = index;
+    pub fn new(host: &Host, own: &Offering, index: Index, is_lean: bool) -> Result<Self> {
+        let Index { vouches, unlisted: List(mut unlisted), pages: List(theirs) } = index;
         let can_be = theirs.len() <= MAX_PAGES
             && unlisted.len() <= MAX_NAMED_SUBTREES
             && unlisted.iter().all(|subtree| subtree.len() <= MAX_CHAIN + 1);
@@ -67,27 +70,46 @@ impl Fetching {
             return Err(MALFORMED);
         }
         let (mut pages, mut known, mut unasked) = (Vec::<Span>::new(), Spans::default(), Vec::new());
+        let full = if is_lean { host.ledger.without_room(&host.view()?)? } else { Default::default() };
+        let without_room = Spans::from_iter(full.iter().map(|full| Tier::Rest.subtree(full)));
         let turns = Vec::from_iter(theirs.iter().map(|page| page.turn));
         for (number, page) in (0..=u8::MAX).zip(theirs) {
             let start = pages.last().map_or_else(|| Tier::Rest.span().start, |before| before.end.clone());
             let span = start.clone()..page.end.resolve(&start)?;
             if span.end > Tier::Rest.span().end {
                 return Err(MALFORMED);
-            } else if own.fingerprint(&span, &unlisted) == page.fingerprint {
+            } else if own.fingerprint(&span, if is_lean { &[] } else { &unlisted }) == page.fingerprint {
                 known.insert(span.clone());
-            } else {
+            } else if without_room.gaps(&span).next().is_some() {
                 unasked.push((page.turn, number));
             }
             pages.push(span);
         }
+        let mut asked = Vec::new();
+        if is_lean && pages.len() == 1 {
+            // Its list follows unasked.
+            (asked, unasked) = (vec![0], Vec::new());
+        } else if is_lean {
+            // Or a weak link would be cut before the same pages in every meeting.
+            let first = own.names.draw();
+            let count = pages.len().max(1) as u64;
+            unasked.sort_by_key(|(turn, page)| {
+                (LAST_TURN_WITHIN_SHARE.max(*turn), (first + u64::from(*page)) % count)
+            });
+        } else {
+            unasked.sort();
+        }
+        // The witness may have yet to get the heads that show a subtree to be too large.
+        unlisted.extend(own.unlisted.iter().filter(|_| is_lean).cloned());
         Ok(Self {
             names: own.names,
-            // A device that has not caught up has its own rules for whose word counts, and they know no heads.
-            vouches: vouches && host.ledger.store().is_caught_up(),
+            vouches,
             unlisted,
+            is_lean,
+            without_room,
             pages,
-            unasked: unasked.into_iter().sorted().map(|(_, number)| number).collect(),
-            asked: Vec::new(),
+            unasked: unasked.into_iter().map(|(_, number)| number).collect(),
+            asked,
             wanted: Vec::new(),
             sent: 0,
             wanted_heads: 0,
@@ -102,15 +124,11 @@ impl Fetching {
     }
 
     pub fn next_ask(&mut self, progress: &MeetingProgress, moved_bytes: u64) -> Option<HeadsMessage> {
-        let most_bytes = FIRST_LIST_BYTES + moved_bytes / FACT_BYTES_PER_LIST_BYTE;
-        // A page counts for the part of it that is missing, so that a few slow heads hold up no others.
-        let coming =
-            self.awaited.values().flatten().filter(|(page, _)| self.wanted[self.sent..].contains(page));
-        let coming = coming.count();
+        let coming = self.coming();
         // The side that is ahead would only fill the link with lists.
         let at_once = if self.wanted.is_empty() { 1 } else { PAGES_AT_ONCE };
         let expected = coming + self.asked.len() * self.wanted_heads / self.wanted.len().max(1);
-        if self.list_bytes > most_bytes
+        if !self.may_list(moved_bytes)
             || self.asked.len() + coming / (MAX_PAGE_HEADS / 2) >= at_once
             || expected >= FIRST_HEADS_AHEAD + (self.wanted_heads - coming)
         {
@@ -118,11 +136,32 @@ impl Fetching {
         }
         // Beside one thief's flood, the search soon agrees on all the other pages.
         let is_open = |page: &u8| {
-            progress.outside_full(&self.pages[usize::from(*page)]).iter().any(|span| !progress.covers(span))
+            self.is_lean
+                || progress
+                    .outside_full(&self.pages[usize::from(*page)])
+                    .iter()
+                    .any(|span| !progress.covers(span))
         };
         let page = std::iter::from_fn(|| self.unasked.pop_front()).find(is_open)?;
         self.asked.push(page);
         Some(HeadsMessage::Ask(page))
+    }
+
+    fn may_list(&self, moved_bytes: u64) -> bool {
+        self.list_bytes <= FIRST_LIST_BYTES + moved_bytes / FACT_BYTES_PER_LIST_BYTE
+    }
+
+    /// How many heads are on their way. A page counts for the part of it that is missing, so that a few slow heads hold up
+    /// no others.
+    fn coming(&self) -> usize {
+        self.awaited.values().flatten().filter(|(page, _)| self.wanted[self.sent..].contains(page)).count()
+    }
+
+    /// Whether nothing more is to come. Pages that wait for facts to cross are given up unless more `may_cross`.
+    pub fn is_done(&self, moved_bytes: u64, may_cross: bool) -> bool {
+        self.asked.is_empty()
+            && (self.unasked.is_empty() || !(may_cross || self.may_list(moved_bytes)))
+            && self.coming() == 0
     }
 
     /// Takes a page's list, and returns the request for what is lacking, if anything is.
@@ -161,6 +200,7 @@ impl Fetching {
 
     pub fn hear_sent(&mut self, wants: usize) -> Result<()> {
         self.sent = Some(wants).filter(|wants| *wants <= self.wanted.len()).ok_or(Failure::OUT_OF_TURN)?;
+        self.changes += u64::from(!self.without_room.is_empty());
         Ok(())
     }
 
@@ -209,11 +249,28 @@ impl Fetching {
                 spans.remove(self.pages[usize::from(page)].clone());
             }
         }
-        for subtree in self.unlisted.iter().chain(full) {
-            spans.remove(Tier::Rest.subtree(subtree));
+        CoveredHeads::new(
+            caps,
+            spans,
+            lacking,
+            &[&self.unlisted, full].concat(),
+            if self.is_lean { self.had() } else { Spans::default() },
+        )
+    }
+
+    /// Where the store covers every head of the peer's for which it has room.
+    pub fn had(&self) -> Spans {
+        let is_declined = |page: &u8| {
+            self.without_room.overlaps(&self.pages[usize::from(*page)])
+                && self.wanted[..self.sent].contains(page)
+        };
+        let mut had = Spans::from_iter(self.known.iter().chain(self.without_room.iter()).cloned());
+        for page in
+            self.awaited.values().flatten().map(|(page, _)| page).unique().filter(|page| !is_declined(page))
+        {
+            had.remove(self.pages[usize::from(*page)].clone());
         }
-        cap_spans(&mut spans, caps.kept_spans, caps.kept_span_bytes);
-        CoveredHeads::new(spans, lacking)
+        had
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -6,13 +6,13 @@ use super::wire::{
     Entry, HeadsMessage, Index, LAST_TURN_WITHIN_SHARE, MAX_PAGE_HEADS, MAX_PAGES, Names, Page, Wanted,
 };
 use crate::fact::Scope;
-use crate::meeting::codec::Bound;
+use crate::meeting::codec::{Bound, List};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::{Head, Outbox};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{self, Span, Tier};
-use crate::store::{Keep, Subtree, View};
+use crate::store::{Subtree, View};
 use crate::trust::{HeadList, ListedHead};
 
 const _: () = assert!(crate::trust::MAX_LISTED_HEADS <= MAX_PAGES * MAX_PAGE_HEADS);
@@ -21,6 +21,7 @@ pub struct Offering {
     pub names: Names,
     /// In order of address.
     heads: Vec<ListedHead>,
+    pub unlisted: Vec<Subtree>,
     pages: Vec<(Range<usize>, PageState)>,
     /// Heads have been queued since the peer was last told that none wait.
     pub is_serving: bool,
@@ -35,33 +36,33 @@ enum PageState {
 }
 
 impl Offering {
-    pub fn new(host: &Host, parameters: &Parameters, peers_keep: Option<&Keep>) -> Result<(Self, Index)> {
-        let (trust, caps) = (host.ledger.trust()?, host.caps());
-        let HeadList { mut heads, mut unlisted } = trust.heads(&host.pause())?;
-        // A roster may have been declined there, and a peer that is behind holds too little to find that out itself.
-        for full in host.ledger.without_room(trust.view())?.iter() {
-            unlisted.insert(full, caps.unlisted_subtrees);
-        }
-        let keeps = Vec::from_iter(trust.view().keep().into_iter().chain(peers_keep));
-        heads.retain(|ListedHead { head, .. }| {
-            !unlisted.holds(&head.chain) && keeps.iter().all(|keep| keep.holds(&head.team))
-        });
+    pub fn new(host: &Host, parameters: &Parameters) -> Result<(Self, Index)> {
+        let mut list = host.ledger.trust()?.heads(&host.pause())?;
+        let unlisted = unlisted(host, &list)?;
+        list.heads.retain(|listed| !unlisted.iter().any(|top| top.holds(&listed.head.chain)));
+        Self::of(host, parameters, list.heads, unlisted)
+    }
+
+    pub fn of(
+        host: &Host,
+        parameters: &Parameters,
+        heads: Vec<ListedHead>,
+        unlisted: Vec<Subtree>,
+    ) -> Result<(Self, Index)> {
+        let caps = host.caps();
         let size = caps.heads_per_page.min(MAX_PAGE_HEADS).max(heads.len().div_ceil(MAX_PAGES));
         let page = |start| (start..heads.len().min(start + size), PageState::Offered);
         let pages = (0..heads.len().max(1)).step_by(size).map(page).collect();
         let offering = Self {
             names: Names::new(&parameters.salt),
             heads,
+            unlisted: unlisted.clone(),
             pages,
             is_serving: false,
             served_within_share: 0,
         };
-        let unlisted = match unlisted.len() {
-            ..=MAX_NAMED_SUBTREES => unlisted.iter().cloned().collect(),
-            _ => [Subtree::default()].into_iter().collect(),
-        };
-        let vouches = parameters.vouches_for(host, trust.view());
-        let index = Index { vouches, unlisted, pages: offering.index().collect() };
+        let vouches = parameters.vouches_for_all_heads(host, &host.view()?);
+        let index = Index { vouches, unlisted: List(unlisted), pages: offering.index().collect() };
         Ok((offering, index))
     }
 
@@ -140,6 +141,16 @@ impl Offering {
     pub fn memory_bytes(&self) -> usize {
         self.heads.capacity() * size_of::<ListedHead>() + size_of_val(&self.pages[..])
     }
+}
+
+/// The subtrees for whose heads this side is no witness.
+pub fn unlisted(host: &Host, list: &HeadList) -> Result<Vec<Subtree>> {
+    let mut unlisted = list.unlisted.clone();
+    // A roster may have been declined there, and a peer that is behind holds too little to find that out itself.
+    for full in host.ledger.without_room(&host.view()?)?.iter() {
+        unlisted.insert(full, host.caps().unlisted_subtrees);
+    }
+    Ok(if unlisted.len() <= MAX_NAMED_SUBTREES { unlisted.to_vec() } else { vec![Subtree::default()] })
 }
 
 fn turn(page: &[ListedHead]) -> u8 {

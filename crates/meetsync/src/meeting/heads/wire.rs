@@ -1,15 +1,18 @@
 //! The messages about heads, and the salted hashes in them.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::fact::Scope;
-use crate::meeting::codec::{Bound, List};
+use crate::fact::{FactId, Scope};
+use crate::meeting::codec::{Bound, List, ShortId};
+use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
 use crate::store::{RosterHead, Subtree};
 
 pub const NUMBER: u8 = 76;
+pub const LEAN_NUMBER: u8 = 77;
 /// A page's number is one byte, and so is a head's place in its page.
 pub const MAX_PAGES: usize = 256;
 pub const MAX_PAGE_HEADS: usize = 256;
@@ -32,6 +35,37 @@ pub enum HeadsMessage {
     Want(u8, List<Wanted>),
     /// No head of the receiver's first so many `Want`s waits to be sent any more. Those that have not come never will.
     Sent(u16),
+}
+
+/// What a meeting with a partial device says besides.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LeanMessage {
+    /// From the leader, ahead of its questions.
+    Open(Option<Summary>),
+    /// The follower answers with one of these two, ahead of its other answers.
+    Same {
+        vouches: bool,
+    },
+    Differs,
+    /// From the leader, once heads are due: of the ids of its heads.
+    Estimate(Estimator),
+    /// The answer to that and to `More`: the next cells of the sketch of the follower's, or none.
+    Cells(ByteBuf),
+    More,
+    /// From the leader, ahead of `Begin`. Its pages leave out the heads that have this fingerprint, and the follower's may too.
+    Common {
+        only_yours: List<ShortId>,
+        fingerprint: [u8; 16],
+    },
+    /// The sender asks for nothing more, and waits for no head.
+    Done,
+}
+
+/// Of all that the sender's index would say.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub fingerprint: [u8; 16],
+    pub vouches: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,13 +168,29 @@ impl Names {
         NamedHead { signer: self.signer(&head.chain), version: head.version, members }
     }
 
+    /// A number that differs from meeting to meeting.
+    pub fn draw(&self) -> u64 {
+        u32::from_le_bytes(prefix(&self.0)).into()
+    }
+
+    pub fn id(&self, head: &RosterHead) -> FactId {
+        FactId(blake3::keyed_hash(&self.0, &RosterHead::bytes_of([head].into_iter())).into())
+    }
+
+    /// Of the ids of heads, in order of address.
+    pub fn of_ids<'a>(&self, ids: impl Iterator<Item = &'a FactId>) -> [u8; 16] {
+        prefix(blake3::keyed_hash(&self.0, Vec::from_iter(ids.map(|id| id.0)).as_flattened()).as_bytes())
+    }
+
+    pub fn summary(&self, digest: &[u8; 32], unlisted: &[Subtree]) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(digest);
+        unlisted.iter().sorted().for_each(|subtree| _ = hasher.update(&subtree.own_path().0));
+        prefix(hasher.finalize().as_bytes())
+    }
+
     /// Of heads in order of address.
     pub fn fingerprint<'a>(&self, heads: impl Iterator<Item = &'a RosterHead>) -> [u8; 16] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        for head in heads {
-            hasher.update(&head.chain.own_path().0).update(head.team.as_str().as_bytes()).update(&[0]);
-            hasher.update(&head.version.to_be_bytes()).update(&head.members.unwrap_or_default());
-        }
-        prefix(hasher.finalize().as_bytes())
+        prefix(blake3::keyed_hash(&self.0, &RosterHead::bytes_of(heads)).as_bytes())
     }
 }

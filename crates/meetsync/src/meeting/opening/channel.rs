@@ -557,6 +557,7 @@ impl Channel {
                         NO_ROOM,
                         LACKS,
                         heads::NUMBER,
+                        heads::LEAN_NUMBER,
                         called_revoked::NUMBER,
                         runs::NUMBER,
                     ]

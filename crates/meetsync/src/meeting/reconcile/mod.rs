@@ -170,8 +170,14 @@ impl Reconciler {
         matches!(self, Self::Leader(it) if it.is_backlog_spread(host) && !it.is_searching_for_revocations())
     }
 
-    pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
-        matches!(self, Self::Leader(leader) if leader.are_heads_due(host, progress, moved_bytes))
+    pub fn are_heads_due(
+        &self,
+        host: &Host,
+        heads: &Heads,
+        progress: &MeetingProgress,
+        moved_bytes: u64,
+    ) -> bool {
+        matches!(self, Self::Leader(leader) if leader.are_heads_due(host, heads, progress, moved_bytes))
     }
 
     /// The follower waits for the leader to hang up, unless they had the same items from the start.

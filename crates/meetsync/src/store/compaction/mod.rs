@@ -49,10 +49,13 @@ pub struct Compaction {
     pub freed_bytes: u64,
 }
 
+type IsSpare<'a> = &'a (dyn Fn(&View, &Fact) -> Result<bool> + Sync);
+
 #[derive(Clone, Copy)]
 pub(super) enum Keep<'a> {
-    /// Besides the cut-off facts that pass this test, and the enrollments above those.
-    AllButCutOff(&'a (dyn Fn(&Fact) -> bool + Sync)),
+    /// Besides the cut-off facts that pass the first test, and the enrollments above those. Without the live ones that
+    /// pass the second.
+    AllButCutOff(&'a (dyn Fn(&Fact) -> bool + Sync), IsSpare<'a>),
     All,
     /// And the remnants of a store that this one is to replace.
     AllAndRemnantsOf(&'a Store),
@@ -66,7 +69,17 @@ impl Store {
         is_needed: &(dyn Fn(&Fact) -> bool + Sync),
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Compaction> {
-        let (keep, mut searched) = (Keep::AllButCutOff(is_needed), 0);
+        self.compact_without(is_needed, &|_, _| Ok(false), progress)
+    }
+
+    /// The same, and it also drops each roster that `is_spare` in the view that it starts from.
+    pub(crate) fn compact_without(
+        &self,
+        is_needed: &(dyn Fn(&Fact) -> bool + Sync),
+        is_spare: IsSpare,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<Compaction> {
+        let (keep, mut searched) = (Keep::AllButCutOff(is_needed, is_spare), 0);
         let old = self.view()?;
         let drops_any = self.would_drop_any(&old, keep, |done, all| {
             searched = done / SEARCH_SPEED;
@@ -74,7 +87,7 @@ impl Store {
         });
         let Some(drops_any) = unless_rewritten(drops_any)? else {
             drop(old);
-            return self.compact(is_needed, progress);
+            return self.compact_without(is_needed, is_spare, progress);
         };
         if !drops_any {
             return Ok(Compaction { kept_facts: old.len(), dropped_facts: 0, freed_bytes: 0 });
@@ -132,7 +145,7 @@ impl Store {
         let mut new = resumed.map_or_else(begin, Ok)?.noting_progress_for(owner);
         let compaction = new.take_what_stays(old, keep, progress).and_then(|()| match new.view.len() {
             // All that is cut off may lie above a fact that is needed.
-            kept_facts if matches!(keep, Keep::AllButCutOff(_)) && new.dropped_from(old) == 0 => {
+            kept_facts if matches!(keep, Keep::AllButCutOff(..)) && new.dropped_from(old) == 0 => {
                 Ok(Compaction { kept_facts, dropped_facts: 0, freed_bytes: 0 })
             }
             _ => self.catch_up(&mut new).and_then(|()| self.swap_in(&mut new)),

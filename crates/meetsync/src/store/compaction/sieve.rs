@@ -41,7 +41,7 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
     Ok(move |record: Record| {
         let fact = &record.fact;
         // Only the long pass of a compaction is spared this lookup, and only the index vouches for an earlier format.
-        let may_skip_index = matches!(keep, Keep::AllButCutOff(_)) && !record.is_of_earlier_format;
+        let may_skip_index = matches!(keep, Keep::AllButCutOff(..)) && !record.is_of_earlier_format;
         if !(may_skip_index && took_effect(&record)?) {
             match old.get(&fact.id())? {
                 // It waits, or has turned out to be invalid.
@@ -55,7 +55,9 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
             }
         }
         let is_dropped = match keep {
-            Keep::AllButCutOff(is_needed) => is_cut_off(fact)? && !is_needed(fact),
+            Keep::AllButCutOff(is_needed, is_spare) => {
+                (is_cut_off(fact)? || is_spare(old, fact)?) && !is_needed(fact)
+            }
             Keep::All | Keep::AllAndRemnantsOf(_) => false,
         };
         if !is_dropped {

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::by_team::team_at;
-use crate::fact::{Key, Role, Scope};
+use crate::fact::{Fact, Key, Role, Scope};
 use crate::store::address::{self, Address, Tier};
 use crate::store::error::{Result, damaged};
 use crate::store::index::entry::successor;
@@ -26,6 +26,19 @@ impl RosterHead {
     /// Where the chain's rosters for the team begin.
     pub fn address(&self) -> Address {
         address::rosters(&self.chain, &self.team, u64::MAX).start
+    }
+
+    /// What a fingerprint of `heads` covers.
+    pub(crate) fn bytes_of<'a>(heads: impl Iterator<Item = &'a Self>) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(256);
+        for head in heads {
+            head.chain.write_own_path(&mut bytes);
+            bytes.extend_from_slice(head.team.as_str().as_bytes());
+            bytes.push(0);
+            bytes.extend(head.version.to_be_bytes());
+            bytes.extend(head.members.unwrap_or_default());
+        }
+        bytes
     }
 
     /// What a peer needs in order to have this head too.
@@ -55,6 +68,15 @@ impl View {
             version: first.version,
             members,
             rosters,
+        }))
+    }
+
+    /// Whether a valid `fact` is a roster that would become its chain's head, or give that a second list.
+    pub(crate) fn is_new_head(&self, fact: &Fact) -> Result<bool> {
+        let Some(roster) = fact.as_roster() else { return Ok(false) };
+        Ok(self.head(&self.chain_of(fact)?, &roster.team)?.is_none_or(|head| {
+            let is_second_list = || head.members.is_some_and(|held| held != roster.members_hash());
+            head.version < roster.version || (head.version == roster.version && is_second_list())
         }))
     }
 

@@ -63,6 +63,18 @@ impl Trust<'_> {
             || fact.as_enrollment().is_some_and(|it| may_be_via && signs_there(it.key)))
     }
 
+    /// Whether a partial store holds a valid `fact` only because it once was a head. No answer rests on it any more: whatever
+    /// cuts off the higher version cuts it off too.
+    pub(crate) fn is_former_head(&self, fact: &Fact) -> Result<bool> {
+        let Some((keep, roster)) = self.view.keep().zip(fact.as_roster()) else { return Ok(false) };
+        Ok(!keep.holds(&roster.team)
+            && !self.is_kept(keep, fact, false)?
+            && self
+                .view
+                .head(&self.view.chain_of(fact)?, &roster.team)?
+                .is_some_and(|it| it.version > roster.version))
+    }
+
     /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that
     /// those above sign for it. Its own key plays no part, since that can change while the store stays.
     pub(crate) fn kept_spans(&self, keep: &Keep) -> Result<Arc<Spans>> {

@@ -339,7 +339,7 @@ fn a_killed_app_goes_on_answering_from_heads_and_a_repair_ends_that() {
 }
 
 #[test]
-fn heads_count_only_for_the_teams_that_both_keep() {
+fn a_partial_device_gets_all_heads_and_a_whole_one_counts_only_those_that_its_witness_keeps() {
     let scene = Scene::new();
     let (kept, is_kept) = (["r0", "far0", "far1", "far2", "far3", "far4", "far5"], |team| team % REGIONS < 6);
     let others = Vec::from_iter((0..TEAMS).filter(|team| !is_kept(*team)));
@@ -357,7 +357,7 @@ fn heads_count_only_for_the_teams_that_both_keep() {
         let phone = partial(&scene.net.teams[0][2], &depot);
         scene.net.clock.advance(settings().stale_after);
         scene.meet(order, &phone, &ahead);
-        assert_eq!(scene.refused(&phone, &[]), others);
+        assert_eq!(scene.refused(&phone, &[]), NONE);
         assert!(count_held(&phone, &scene.backlog) < scene.backlog.len() / 2);
 
         let witness = partial(&scene.net.teams[3][2], &ahead);
@@ -380,7 +380,7 @@ fn a_phone_that_keeps_one_region_gets_its_heads_first() {
     );
     scene.net.clock.advance(settings().stale_after);
     scene.meet_for(2.0, &phone, &scene.ahead(&more));
-    assert_eq!(scene.refused(&phone, &[]), Vec::from_iter((0..TEAMS).filter(|team| team % REGIONS > 0)));
+    assert_eq!(scene.refused(&phone, &[]), NONE);
 }
 
 #[test]
@@ -392,7 +392,7 @@ fn so_does_one_whose_backlog_is_spread_over_many_small_subtrees() {
         caught_up(&scene.net, &scene.net.teams[0][2], &kept, &scene.net.device(&scene.net.root, &scene.past));
     scene.net.clock.advance(settings().stale_after);
     scene.meet_for(2.0, &phone, &scene.ahead(&[]));
-    assert_eq!(scene.refused(&phone, &[]), Vec::from_iter((0..TEAMS).step_by(REGIONS)));
+    assert_eq!(scene.refused(&phone, &[]), NONE);
 }
 
 /// Within the cap, and beyond it. The thief signs again before each meeting.

@@ -2,3 +2,4 @@
 
 mod edits;
 mod heads;
+mod lean_devices;

@@ -8,7 +8,7 @@ use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{count_held, give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, scope};
 
-use super::partial_devices::{caught_up, keeping, reconcile};
+use super::partial_devices::{caught_up, keeping, reconcile, without_heads};
 
 const TEAM: &str = "r0/t0";
 
@@ -44,7 +44,7 @@ fn assert_keeps_only_its_team(net: &Network, admins: &[Member], sponsors: &[&Mem
         reconcile(order([&phone, &depot]));
 
         assert_eq!(
-            [count_held(&phone, &enrollments(&own_subkeys)), count_held(&phone, &foreign)],
+            [count_held(&phone, &enrollments(&own_subkeys)), count_held(&phone, &without_heads(&foreign))],
             [own.len(), 0]
         );
         let allows = |member: &Member| phone.is_allowed(&member.key(), &scope(TEAM)).unwrap();

@@ -38,8 +38,17 @@ pub fn reconcile([dialer, listener]: [&Device; 2]) {
     }
 }
 
+/// All but each signer's highest roster for each team.
+pub fn without_heads(facts: &[Fact]) -> Vec<Fact> {
+    let place =
+        |fact: &Fact| fact.as_roster().map(|it| ((fact.via(), fact.author(), it.team.clone()), it.version));
+    let is_outdone =
+        |(chain, version)| facts.iter().filter_map(place).any(|it| it.0 == chain && it.1 > version);
+    facts.iter().filter(|fact| place(fact).is_none_or(is_outdone)).cloned().collect()
+}
+
 #[test]
-fn one_meeting_brings_all_members_and_its_scope_and_nothing_else() {
+fn one_meeting_brings_all_members_its_scope_and_the_heads_and_nothing_else() {
     both_ways(|order| {
         for kept in ["r0", "r0/t0"] {
             let net = Network::new();
@@ -51,11 +60,12 @@ fn one_meeting_brings_all_members_and_its_scope_and_nothing_else() {
             let phone = join(&net, &team[2], &[kept]);
             reconcile(order([&phone, &depot]));
 
-            assert_eq!([&own, &foreign].map(|facts| count_held(&phone, facts)), [own.len(), 0]);
+            let held = [&own, &foreign, &without_heads(&foreign)].map(|facts| count_held(&phone, facts));
+            assert_eq!(held, [own.len(), 2, 0]);
             let allowed = |member: &Member| phone.is_allowed(&member.key(), &team[0].scope).unwrap();
             assert_eq!([&team[1], &team[2], &other[1]].map(allowed), [true, false, false]);
             assert_eq!([1, 2].map(|place| phone.is_trusted(&other[place].key()).unwrap()), [true, false]);
-            assert_eq!(why(phone.roster(&other[0].scope)), Staleness::NotKept);
+            assert_eq!(phone.roster(&other[0].scope).unwrap(), None);
             let status = phone.status().unwrap();
             assert!(status.confirmed && status.answers_own_team);
             assert_eq!((status.keep, status.partly_stale), (vec![scope(kept)], Some(Staleness::NotKept)));
@@ -182,7 +192,8 @@ fn an_idle_meeting_costs_what_it_does_between_whole_devices_and_a_kibibyte_more_
             // One frame more, if the leader has to hear first what the follower keeps.
             // If each lacks the other's scope, they also name their revoked subkeys.
             let names = if peer.key() == stranger.key() { 1024 } else { 0 };
-            assert!(meeting.bytes <= usual + 32 + names, "{} bytes against {usual}", meeting.bytes);
+            // The heads take one fingerprint, and the word that they are the same.
+            assert!(meeting.bytes <= usual + 32 + 24 + names, "{} bytes against {usual}", meeting.bytes);
         }
     });
 }
@@ -244,7 +255,7 @@ fn a_snapshot_gives_it_only_its_scope_and_its_own_catches_nobody_up() {
             .unwrap();
         let device = Device::open(platform, net.teams[0][1].identity(), settings()).unwrap();
         assert!(!device.status().unwrap().caught_up && device.keep() == keeping(scopes).keep);
-        assert_eq!([&own, &foreign].map(|facts| count_held(&device, facts)), [own.len(), 0]);
+        assert_eq!([&own, &without_heads(&foreign)].map(|facts| count_held(&device, facts)), [own.len(), 0]);
         device
     };
     let phone = provisioned(&depot, &["r0"]);
@@ -365,7 +376,10 @@ fn a_coordinator_with_too_many_keys_in_the_scope_is_kept_whole_and_nobody_else()
                 .unwrap();
         reconcile(order([&phone, &depot]));
         assert_eq!(phone.roster(&team[0].scope).unwrap().unwrap().version, 20);
-        assert_eq!([&region, &foreign].map(|facts| count_held(&phone, facts)), [region.len(), 0]);
+        assert_eq!(
+            [&region, &without_heads(&foreign)].map(|facts| count_held(&phone, facts)),
+            [region.len(), 0]
+        );
     });
 }
 
@@ -473,7 +487,6 @@ fn nor_does_an_admin_that_falls_at_the_listener_among_many_others() {
 }
 
 #[test]
-#[should_panic(expected = "it refuses")] // Known issue: bug 2604.
 fn a_new_admin_that_reaches_only_the_caller_during_a_meeting_stops_no_answer() {
     let net = Network::new();
     let admin = [net.admin(&net.root, "r0/t0").enrollment()];

@@ -1,6 +1,7 @@
 //! Decides when heads are compared, and makes history wait for them.
 
 use super::Leader;
+use crate::meeting::heads::Heads;
 use crate::meeting::limits::{BYTES_PER_ITEM, HISTORY_PART};
 use crate::meeting::message::Step;
 use crate::meeting::progress::MeetingProgress;
@@ -39,8 +40,11 @@ impl Leader {
     }
 
     /// Heads count only between witnesses.
-    fn needs_heads(&self, host: &Host) -> bool {
-        self.backlog.is_large && self.own_teams.has_peer_vouched && host.ledger.store().is_confirmed()
+    fn needs_heads(&self, host: &Host, heads: &Heads) -> bool {
+        heads.may_begin()
+            && self.backlog.is_large
+            && self.own_teams.has_peer_vouched
+            && host.ledger.store().is_confirmed()
     }
 
     /// Whether the backlog is large even without its largest subtree. One thief's flood cannot bring that about.
@@ -50,12 +54,24 @@ impl Leader {
 
     /// Whether it is time to compare heads. They count only along with the admins' slots. So the
     /// members go first, and so does the usual difference if the backlog looks like one subtree's flood.
-    pub fn are_heads_due(&self, host: &Host, progress: &MeetingProgress, moved_bytes: u64) -> bool {
+    pub fn are_heads_due(
+        &self,
+        host: &Host,
+        heads: &Heads,
+        progress: &MeetingProgress,
+        moved_bytes: u64,
+    ) -> bool {
+        let has_waited = moved_bytes >= host.caps().ahead_of_heads_bytes;
+        if heads.are_owed() {
+            let is_next =
+                has_waited || (progress.has_settled_members() && self.own_teams.is_settled(progress));
+            return self.has_finished
+                || progress.is_complete()
+                || (is_next && !self.is_searching_for_revocations());
+        }
         let is_spread = self.is_backlog_spread(host);
         let is_next = || is_spread && progress.has_settled_members() && self.own_teams.is_settled(progress);
-        self.needs_heads(host)
-            && !self.is_searching_for_revocations()
-            && (moved_bytes >= host.caps().ahead_of_heads_bytes || is_next())
+        self.needs_heads(host, heads) && !self.is_searching_for_revocations() && (has_waited || is_next())
     }
 
     /// Asks once about a span that is always empty, right behind `Begin`. The follower's index comes ahead of the answer,
@@ -79,8 +95,10 @@ impl Leader {
     pub(super) fn has_history_had_its_share(&mut self, context: &ExchangeContext) -> bool {
         let (heads, crossed) = (context.heads, context.bytes_on_link());
         let are_heads_next = match heads.have_begun() {
-            false if self.open.is_empty() => self.are_heads_due(context.host, context.progress, crossed),
-            false => self.needs_heads(context.host),
+            false if self.open.is_empty() => {
+                self.are_heads_due(context.host, heads, context.progress, crossed)
+            }
+            false => self.needs_heads(context.host, heads),
             true => heads.awaits_index() && self.open.values().any(|open| open.task.span == empty_span()),
         };
         if self.lookahead.is_lopsided || !(are_heads_next || heads.have_priority(crossed)) {

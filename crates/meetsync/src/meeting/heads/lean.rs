@@ -1,0 +1,93 @@
+//! The opening and the end of a comparison of all heads, which every meeting with a partial device has.
+//!
+//! Such a device gets no other rosters of the scopes that it does not keep. So the meeting waits for this comparison.
+
+use super::common::Common;
+use super::offering::unlisted;
+use super::wire::{LeanMessage, Names, Summary};
+use crate::freshness::CoveredHeads;
+use crate::meeting::parameters::Parameters;
+use crate::meeting::{Failure, Host, Result, Side};
+use crate::store::address::{Spans, Tier};
+
+#[derive(Default)]
+pub enum Lean {
+    /// Both sides are whole.
+    #[default]
+    Needless,
+    /// The peer has said nothing of it, and one of an earlier release never will. A leader has sent these heads' summary.
+    Unheard(Option<CoveredHeads>),
+    /// Both had the same heads to begin with. These are the ones for which the peer vouches.
+    Same(CoveredHeads),
+    Comparing(Box<Comparing>),
+}
+
+#[derive(Default)]
+pub struct Comparing {
+    /// From the estimate on, and until this side's index has been made.
+    pub common: Option<Common>,
+    pub is_unsound: bool,
+    pub has_said_done: bool,
+    pub has_heard_done: bool,
+}
+
+impl Lean {
+    /// With what the leader says first.
+    pub fn open(host: &Host, parameters: &Parameters) -> Result<(Self, Option<LeanMessage>)> {
+        if host.ledger.store().keep().is_none() && !parameters.is_peer_partial {
+            return Ok((Self::Needless, None));
+        } else if parameters.side == Side::Dialer {
+            return Ok((Self::Unheard(None), None));
+        }
+        let (summary, covered) = summary_at_hand(host, parameters)?.unzip();
+        Ok((Self::Unheard(covered), Some(LeanMessage::Open(summary))))
+    }
+
+    /// Takes the peer's first message, and returns the reply.
+    pub fn hear_first(
+        &mut self,
+        host: &Host,
+        parameters: &Parameters,
+        message: LeanMessage,
+    ) -> Result<Option<LeanMessage>> {
+        let comparing = || Self::Comparing(Box::default());
+        let Self::Unheard(offered) = self else { return Err(Failure::OUT_OF_TURN) };
+        let same = |covered, vouches| Self::Same(if vouches { covered } else { CoveredHeads::default() });
+        let reply;
+        (*self, reply) = match (message, parameters.side, offered.take()) {
+            (LeanMessage::Open(theirs), Side::Dialer, _) => {
+                match theirs.zip(summary_at_hand(host, parameters)?) {
+                    Some((theirs, (own, covered))) if theirs.fingerprint == own.fingerprint => {
+                        (same(covered, theirs.vouches), Some(LeanMessage::Same { vouches: own.vouches }))
+                    }
+                    _ => (comparing(), Some(LeanMessage::Differs)),
+                }
+            }
+            (LeanMessage::Same { vouches }, Side::Listener, Some(covered)) => (same(covered, vouches), None),
+            (LeanMessage::Differs, Side::Listener, _) => (comparing(), None),
+            _ => return Err(Failure::OUT_OF_TURN),
+        };
+        Ok(reply)
+    }
+
+    pub fn is_comparing(&self) -> bool {
+        matches!(self, Self::Comparing(_))
+    }
+
+    /// Whether the meeting need not wait for it.
+    pub fn is_over(&self) -> bool {
+        !matches!(self, Self::Comparing(it) if !(it.has_said_done && it.has_heard_done))
+    }
+}
+
+/// With what an equal one covers. `None` if a roster or an admin has come since the heads were last listed, since listing
+/// them again would hold up the first questions.
+fn summary_at_hand(host: &Host, parameters: &Parameters) -> Result<Option<(Summary, CoveredHeads)>> {
+    let trust = host.ledger.trust()?;
+    let Some(all) = trust.all_heads_at_hand() else { return Ok(None) };
+    let unlisted = unlisted(host, &all.list)?;
+    let fingerprint = Names::new(&parameters.salt).summary(&all.digest, &unlisted);
+    let summary = Summary { fingerprint, vouches: parameters.vouches_for_all_heads(host, trust.view()) };
+    let spans = Spans::from_iter([Tier::Rest.span()]);
+    Ok(Some((summary, CoveredHeads::new(host.caps(), spans.clone(), Vec::new(), &unlisted, spans))))
+}
