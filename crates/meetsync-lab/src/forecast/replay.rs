@@ -120,12 +120,12 @@ impl<'a> Replay<'a> {
         let holdings = |facts: &[(FactRef, usize)]| {
             Holdings::new(devices, facts.iter().map(|(_, team)| team % Regions::COUNT), 1.0)
         };
-        let kept = |device| match script.kind(device).keeps_only() {
-            None => Regions::ALL,
-            Some(scope) => {
-                let within = teams.iter().positions(|team| catalog.holds(scope, team.scope));
-                within.map(|team| team % Regions::COUNT).collect()
+        let kept = |device: usize| {
+            if !script.kind(device).is_partial() {
+                return Regions::ALL;
             }
+            let within = teams.iter().positions(|team| script.keeps_team(script.nodes[device], team.scope));
+            within.map(|team| team % Regions::COUNT).collect()
         };
         let heads = Heads::new(devices, teams.len().div_ceil(Regions::COUNT), 1.0);
         let keeps = (0..devices).map(kept).collect();
@@ -184,7 +184,7 @@ impl<'a> Replay<'a> {
         }
         self.meetings.1 += 1;
         let kinds = sides.map(|side| self.script.kind(side));
-        if kinds.iter().all(|kind| kind.is_whole() || kind.keeps_only().is_some()) {
+        if kinds.iter().all(|kind| kind.is_whole() || kind.is_partial()) {
             let exchange = self.fleet.meet(sides, capacity.facts, 0.0);
             self.meetings.0 += u64::from(!exchange.is_finished);
             self.moved += exchange.facts;

@@ -82,7 +82,8 @@ impl<'a> NodeView<'a> {
 
     /// Whether `witness` keeps all that the device does.
     fn is_covered_by(self, witness: KeyRef) -> bool {
-        self.script.keeps_team(witness, self.script.kind_of(self.key).keeps_only().unwrap_or(ScopeRef::ALL))
+        let scopes = self.script.scopes_kept_by(self.script.kind_of(self.key));
+        scopes.iter().all(|&scope| self.script.keeps_team(witness, scope))
     }
 
     /// Where the chain of `witness` leaves the device's own. `None` if it is on that chain, or has several.

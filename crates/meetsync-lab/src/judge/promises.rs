@@ -176,7 +176,7 @@ impl Observation<'_> {
             others.into_iter().filter(|key| is_orphan(key) || is_handed_over(key)).partition(is_paid);
         let orphans = unpaid.into_iter().counts_by(dead_subtree);
         let within: usize = orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum();
-        let further = match is_full_meeting && self.script.kind_of(giver.key).keeps_only().is_some() {
+        let further = match is_full_meeting && self.script.kind_of(giver.key).is_partial() {
             true => (orphans.values().sum::<usize>() - within).min(FURTHER_ORPHANS_OF_A_PARTIAL_DEVICE),
             false => 0,
         };

@@ -44,7 +44,7 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
     add("quiet, and with no flood", &|step, m| !is_busy(merged, step) && m.floods.is_empty());
     add("beside another meeting", &|_, m| m.overlapped);
     add("with an earlier release", &|step, _| merged.has_earlier_release(step));
-    add("with a partial device", &|step, _| merged.has(step, |kind| kind.keeps_only().is_some()));
+    add("with a partial device", &|step, _| merged.has(step, Kind::is_partial));
     add("with a new device", &|step, _| merged.has(step, |kind| kind == Kind::New));
     add("on a phone's flash", &|step, _| is_on_flash(merged, step));
     for (least, next) in SIZES.into_iter().chain([u64::MAX]).tuple_windows() {

@@ -177,7 +177,7 @@ impl Report {
         let links = meetings.iter().map(|meeting| meeting.link).unique_by(Shape::to_string).collect_vec();
         let costs = |is_partial: bool| {
             let alike = counted().filter(|&(step, _)| {
-                merged.has(step, |kind| kind.keeps_only().is_some()) == is_partial
+                merged.has(step, Kind::is_partial) == is_partial
                     && !merged.has(step, |kind| kind == Kind::New)
             });
             let alike = alike.map(|(_, meeting)| meeting).collect_vec();

@@ -23,8 +23,8 @@ impl Part<'_> {
         let reach = |node: &Node| reach(&self.script, shares.get(&node.number));
         let kind = |node: &Node| self.script.kind(node.number);
         let reaches = nodes.iter().map(|node| (kind(node), reach(node))).into_group_map();
-        let bases = reaches.into_iter().map(|(kind, reaches)| Ok((kind, self.bases(kind, reaches)?)));
-        let bases = bases.collect::<Result<HashMap<_, _>>>().context("cannot make the nodes' snapshots")?;
+        let bases = crate::in_parallel(reaches, |(kind, reaches)| Ok((kind, self.bases(kind, reaches)?)));
+        let bases: HashMap<_, _> = bases.context("cannot make the nodes' snapshots")?.into_iter().collect();
         let based = nodes.iter().map(|&node| (node, bases[&kind(node)].within(reach(node)))).collect_vec();
 
         let bar = crate::progress::bar("starting the nodes", nodes.len());
@@ -39,10 +39,7 @@ impl Part<'_> {
     fn bases(&self, kind: Kind, reaches: Vec<FactRef>) -> Result<Bases> {
         let earlier = self.options.earlier.as_ref().filter(|_| kind == Kind::Earlier);
         let (config, program) = (self.config_of(kind)?, earlier.unwrap_or(&self.options.program));
-        let name = match kind.keeps_only() {
-            Some(scope) => format!("source {}", &self.script.catalog[scope]),
-            None => format!("source {kind:?}").to_lowercase(),
-        };
+        let name = format!("source {kind:?}").to_lowercase();
         let source = Source::new(&name, &self.script.catalog, &config, program, &self.sandbox);
         match kind {
             Kind::Earlier => source.bases(&self.script, kind, &source.own_world(&self.snapshot)?, reaches),
@@ -55,7 +52,8 @@ impl Part<'_> {
     }
 
     fn config_of(&self, kind: Kind) -> Result<Config> {
-        let keep = kind.keeps_only().iter().map(|&scope| self.script.catalog[scope].parse()).try_collect()?;
+        let scopes = self.script.scopes_kept_by(kind).iter().filter(|_| kind.is_partial());
+        let keep = scopes.map(|&scope| self.script.catalog[scope].parse()).try_collect()?;
         Ok(Config { keep, ..self.config.clone() })
     }
 

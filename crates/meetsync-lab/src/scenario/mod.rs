@@ -97,7 +97,7 @@ pub struct Header {
     /// Those that have just joined.
     #[serde(default)]
     pub new: Vec<String>,
-    /// For a scope, those that keep only that.
+    /// For a scope, the partial nodes that keep it.
     #[serde(default)]
     pub keep: BTreeMap<String, Vec<String>>,
     pub link: Option<Shape>,

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use itertools::Itertools;
 use meetsync::fact::Date;
 use rand::SeedableRng;
@@ -25,6 +25,8 @@ pub struct Compiled {
     pub steps: Vec<Step>,
     pub floods: Vec<Range<FactRef>>,
     pub revocations: IndexMap<FactRef, usize>,
+    /// The sets of scopes that partial nodes keep.
+    pub keeps: IndexSet<Vec<ScopeRef>>,
     pub removals: IndexMap<FactRef, Removal>,
 }
 

@@ -1,8 +1,9 @@
 //! The nodes that are not whole devices of this release, and what a partial one keeps.
 
-use std::collections::HashMap;
-
+use indexmap::{IndexMap, IndexSet};
+use itertools::Itertools;
 use meetsync::fact::Role;
+use rayon::prelude::*;
 
 use super::compile::{Compiler, Problem};
 use super::{NodeRef, Script};
@@ -17,8 +18,8 @@ pub enum Kind {
     Earlier,
     /// It has just joined, and holds only its own chain.
     New,
-    /// It keeps only this scope.
-    Partial(ScopeRef),
+    /// It keeps only some scopes: the script's set of this number.
+    Partial(usize),
 }
 
 impl Kind {
@@ -27,40 +28,59 @@ impl Kind {
         matches!(self, Self::Usual | Self::Earlier)
     }
 
-    pub fn keeps_only(self) -> Option<ScopeRef> {
-        if let Self::Partial(scope) = self { Some(scope) } else { None }
+    pub fn is_partial(self) -> bool {
+        matches!(self, Self::Partial(_))
     }
 }
 
 impl Compiler<'_> {
     pub(super) fn kinds(&mut self, header: &Header) -> Result<(), Problem> {
-        let mut lists = vec![(Kind::Earlier, &header.earlier), (Kind::New, &header.new)];
-        lists.extend(
-            header.keep.iter().map(|(scope, names)| (Kind::Partial(self.catalog.scope(scope)), names)),
-        );
-        for (kind, names) in lists {
-            for name in names {
-                if self.out.kinds.insert(self.out.nodes[self.node(name)?], kind).is_some() {
-                    return Err(format!("`earlier`, `new` and `keep` list {name} more than once"));
-                }
+        let mut kinds = Vec::new();
+        for (kind, names) in [(Kind::Earlier, &header.earlier), (Kind::New, &header.new)] {
+            kinds.extend(names.iter().map(|name| (name, kind)));
+        }
+        let mut scopes = IndexMap::<_, Vec<_>>::new();
+        for (scope, names) in &header.keep {
+            let scope = self.catalog.scope(scope);
+            names.iter().for_each(|name| scopes.entry(name).or_default().push(scope));
+        }
+        for (name, scopes) in scopes {
+            kinds.push((name, Kind::Partial(self.out.keeps.insert_full(scopes).0)));
+        }
+        for (name, kind) in kinds {
+            if self.out.kinds.insert(self.out.nodes[self.node(name)?], kind).is_some() {
+                return Err(format!("`earlier`, `new` and `keep` list {name} more than once"));
             }
         }
         Ok(())
     }
+
+    /// The nodes that may be handed the facts of a `team` with no node of its own, if none is whole.
+    pub(super) fn keepers(&self, team: ScopeRef) -> Vec<NodeRef> {
+        let keeps_it = |key| {
+            matches!(self.out.kinds.get(key), Some(&Kind::Partial(set))
+                if self.out.keeps[set].iter().any(|&scope| self.catalog.holds(scope, team)))
+        };
+        self.out.nodes.iter().positions(keeps_it).collect()
+    }
 }
 
-/// For each scope that a node keeps, its facts.
-pub(super) fn kept_facts(catalog: &Catalog, kinds: &HashMap<KeyRef, Kind>) -> HashMap<ScopeRef, FactSet> {
-    let mut kept = HashMap::new();
-    for scope in kinds.values().filter_map(|kind| kind.keeps_only()) {
-        kept.entry(scope).or_insert_with(|| {
-            let mut facts: FactSet =
-                (0..catalog.end()).filter(|&fact| is_kept(catalog, scope, fact)).collect();
+/// What some partial nodes keep.
+pub(super) struct Keep {
+    scopes: Vec<ScopeRef>,
+    facts: FactSet,
+}
+
+impl Keep {
+    pub(super) fn all(catalog: &Catalog, keeps: IndexSet<Vec<ScopeRef>>) -> Vec<Self> {
+        let keep = |scopes: Vec<ScopeRef>| {
+            let is_in_any = |&fact: &FactRef| scopes.iter().any(|&scope| is_kept(catalog, scope, fact));
+            let mut facts: FactSet = (0..catalog.end()).filter(is_in_any).collect();
             facts.optimize();
-            facts
-        });
+            Self { scopes, facts }
+        };
+        Vec::from_iter(keeps).into_par_iter().map(keep).collect()
     }
-    kept
 }
 
 /// Every admin and device, the scope's rosters, and all that is signed within it. A revocation goes with its enrollment.
@@ -90,14 +110,15 @@ impl Script {
 
     /// Those of `facts` that such a node keeps.
     pub fn kept_by(&self, kind: Kind, facts: FactSet) -> FactSet {
-        match kind.keeps_only() {
-            Some(scope) => facts & &self.kept[&scope],
-            None => facts,
-        }
+        if let Kind::Partial(set) = kind { facts & &self.keeps[set].facts } else { facts }
+    }
+
+    pub fn scopes_kept_by(&self, kind: Kind) -> &[ScopeRef] {
+        if let Kind::Partial(set) = kind { &self.keeps[set].scopes } else { &[ScopeRef::ALL] }
     }
 
     pub fn keeps_team(&self, key: KeyRef, team: ScopeRef) -> bool {
-        self.kind_of(key).keeps_only().is_none_or(|scope| self.catalog.holds(scope, team))
+        self.scopes_kept_by(self.kind_of(key)).iter().any(|&scope| self.catalog.holds(scope, team))
     }
 
     /// The scope of its first enrollment.

@@ -54,7 +54,7 @@ pub struct Script {
     revocable: IndexMap<KeyRef, FactSet>,
     /// Of the nodes that are not usual.
     kinds: HashMap<KeyRef, Kind>,
-    kept: HashMap<ScopeRef, FactSet>,
+    keeps: Vec<kinds::Keep>,
     /// Once the facts are signed.
     spool: Option<Spool>,
 }
@@ -146,7 +146,7 @@ impl Script {
     /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
     pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
         let (world, mut catalog, filler) = World::plan(scenario.header.world)?;
-        let Compiled { nodes, kinds, steps, floods, revocations, removals } =
+        let Compiled { nodes, kinds, keeps, steps, floods, revocations, removals } =
             compile::compile(scenario, speed, &world, &mut catalog, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
@@ -160,7 +160,7 @@ impl Script {
             .flat_map(|step| if let Action::Give { facts, .. } = &step.action { &facts[..] } else { &[] });
         let named_facts = given.map(|&(_, fact)| fact).collect();
         Ok(Self {
-            kept: kinds::kept_facts(&catalog, &kinds),
+            keeps: kinds::Keep::all(&catalog, keeps),
             world,
             catalog,
             nodes,

@@ -130,6 +130,11 @@ impl Compiler<'_> {
             let grant = self.catalog.enrollments(key).next().and_then(|fact| self.catalog.grant(fact, key));
             grant.inspect(|grant| by_scope.entry(grant.scope).or_default().push(node));
         }
+        if candidates.is_empty() && churn.to.is_none() {
+            for team in &self.world.teams {
+                by_scope.entry(team.scope).or_insert_with(|| self.keepers(team.scope));
+            }
+        }
         let dates = self.churn_dates(churn);
         let (teams, random) = (&self.world.teams, &mut self.random);
         let made = self.filler.churn(self.catalog, teams, random, &dates, churn.roster_changes);

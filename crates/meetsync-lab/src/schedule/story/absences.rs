@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::{Event, PAST_S, Story, name};
 use crate::schedule::{Camps, Contact, DeviceNumber, is_driver};
-use crate::world::{DAY_S, Random, SECONDS_PER_FACT};
+use crate::world::{DAY_S, Random};
 
 /// The news of the last hours is spread in as many waves as a word has bits.
 const WAVES: u32 = u64::BITS;
@@ -58,20 +58,20 @@ impl Absences {
         self.0.iter().flat_map(events).filter(move |(at_s, _)| *at_s < end_s)
     }
 
-    /// The facts of the last `days`, but for the last hours. Every device has them, unless it has been off since.
-    pub fn old_news(&self, devices: u32, days: f64) -> Vec<Event> {
+    /// The facts of the last days, but for the last hours. Every device has them, unless it has been off since.
+    pub fn old_news(&self, story: &Story, devices: u32) -> Vec<Event> {
         let block = |number: u32| {
             let age_s = f64::from(number) * PAST_S;
             let has_it = |device: &u32| self.0.get(device).is_none_or(|off| off.start > PAST_S - age_s);
-            churn(PAST_S, age_s, (0..devices).filter(has_it))
+            churn(story.facts_in(PAST_S), age_s, (0..devices).filter(has_it))
         };
-        (2..=(days * DAY_S / PAST_S) as u32).rev().map(block).collect()
+        (2..=(story.days_behind * DAY_S / PAST_S) as u32).rev().map(block).collect()
     }
 }
 
 /// The facts that are still spreading at the start: each wave began at one device, and has got as far as the
 /// contacts of the `past` could take it.
-pub fn recent_news(devices: u32, past: &[Contact]) -> Vec<Event> {
+pub fn recent_news(story: &Story, devices: u32, past: &[Contact]) -> Vec<Event> {
     let wave_s = PAST_S / f64::from(WAVES);
     let mut waves_held = vec![0_u64; devices as usize];
     let mut next_wave = 0;
@@ -86,13 +86,13 @@ pub fn recent_news(devices: u32, past: &[Contact]) -> Vec<Event> {
     }
     let wave = |wave: u32| {
         let holders = (0..devices).filter(|&device| waves_held[device as usize] >> wave & 1 == 1);
-        churn(wave_s, f64::from(WAVES - wave) * wave_s, holders)
+        churn(story.facts_in(wave_s), f64::from(WAVES - wave) * wave_s, holders)
     };
     (0..next_wave).map(wave).collect()
 }
 
-/// The facts that are signed in `span_s`, for `holders` to start with.
-fn churn(span_s: f64, age_s: f64, holders: impl Iterator<Item = DeviceNumber>) -> Event {
-    let (count, to) = ((span_s / SECONDS_PER_FACT) as u32, holders.map(name).collect_vec());
+/// So many facts, for `holders` to start with.
+fn churn(count: u32, age_s: f64, holders: impl Iterator<Item = DeviceNumber>) -> Event {
+    let to = holders.map(name).collect_vec();
     (0.0, json!({"do": "churn", "count": count, "age_days": age_s / DAY_S, "share": 1.0, "to": to}))
 }

@@ -15,14 +15,14 @@ use serde_json::{Value, json};
 
 use super::camps::DEVICES_PER_DRIVER;
 use super::{Camps, Contact, DeviceNumber, HOUR_S, LinkKind, REGIONS, TEAM_SIZE, is_driver};
-use crate::world::{Random, SECONDS_PER_FACT, WorldSpec};
+use crate::world::{DAY_S, Random, WorldSpec};
 use absences::{Absences, recent_news};
 use variety::Variety;
 
 /// The contacts of so long before the start decide who holds the latest facts.
 const PAST_S: f64 = 6.0 * HOUR_S;
 const SURGE_TEMPO: f64 = 10.0;
-/// How many times as many facts a busy hour has: 200,000 a day.
+/// How many times as many facts a busy hour has.
 const BUSY_TEMPO: f64 = 10.0;
 const POOR_LINK_SHARE: f64 = 0.03;
 /// A small fleet loses at most one device in so many.
@@ -39,7 +39,7 @@ pub struct Story {
     /// How long the schedule is
     #[arg(long, default_value_t = 4.0)]
     pub hours: f64,
-    /// So many more hours follow, at 200,000 facts a day. They change nothing before them
+    /// So many more hours follow, with ten times the facts. They change nothing before them
     #[arg(long, value_name = "HOURS", default_value_t = 0)]
     pub busy_hours: u16,
     /// How many facts every device starts with
@@ -48,6 +48,9 @@ pub struct Story {
     /// How many teams the network has, whether or not their devices run
     #[arg(long, default_value_t = 2500)]
     pub teams: u32,
+    /// How many facts the whole network signs in a day
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    pub facts_a_day: u32,
     /// How many facts the first flooder signs. The second signs a fifth as many
     #[arg(long, default_value_t = 1_000_000)]
     pub flood: u32,
@@ -128,8 +131,8 @@ impl Story {
             }
         }
         let (past, contacts) = contacts.split_at(contacts.partition_point(|contact| contact.at_s < 0.0));
-        let mut events = absences.old_news(devices, self.days_behind);
-        events.extend(recent_news(devices, past));
+        let mut events = absences.old_news(self, devices);
+        events.extend(recent_news(self, devices, past));
         events.extend(self.floods(devices));
         events.extend(self.news());
         events.extend(self.thefts(self.thefts.min(devices / DEVICES_PER_THEFT), contacts, random)?);
@@ -165,7 +168,7 @@ impl Story {
         let busy_from_s = self.at(1.0);
         let facts_by = move |minute: u32| {
             let seconds = f64::from(minute) * 60.0;
-            ((seconds + (BUSY_TEMPO - 1.0) * (seconds - busy_from_s).max(0.0)) / SECONDS_PER_FACT) as u32
+            self.facts_in(seconds + (BUSY_TEMPO - 1.0) * (seconds - busy_from_s).max(0.0))
         };
         (1..((self.hours + f64::from(self.busy_hours)) * 60.0) as u32).map(move |minute| {
             (
@@ -245,6 +248,10 @@ impl Story {
                 json!({"do": "roster", "by": by, "team": 1, "version": 7, "members": members, "to": to});
             (self.at(DOUBLE_VERSION_AT), roster)
         })
+    }
+
+    fn facts_in(&self, seconds: f64) -> u32 {
+        (seconds / (DAY_S / f64::from(self.facts_a_day))) as u32
     }
 
     fn at(&self, share: f64) -> f64 {

@@ -6,7 +6,7 @@ use rand::RngExt;
 use serde_json::{Value, json};
 
 use super::{Absences, Event, name};
-use crate::schedule::{Camps, DeviceNumber, REGIONS, TEAM_SIZE, is_driver, region_of};
+use crate::schedule::{Camps, DeviceNumber, REGIONS, TEAM_SIZE, is_driver, region_of, regions_of_home_camp};
 use crate::world::Random;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -23,6 +23,9 @@ pub struct Variety {
     /// In so many regions, the other devices keep only their own region. Drivers and depots stay whole
     #[arg(long, value_name = "N", default_value_t = 0)]
     partial_regions: u32,
+    /// Every phone keeps only its own region, and each driver and depot the regions of its camp
+    #[arg(long, conflicts_with = "partial_regions")]
+    lean: bool,
 }
 
 impl Variety {
@@ -40,6 +43,11 @@ impl Variety {
                 add(&mut header["earlier"], device);
             } else if lot(device) > 1.0 - self.new && may_be_new && !stays_whole() {
                 add(&mut header["new"], device);
+            } else if self.lean {
+                let is_kept = |&region: &u32| region == region_of(device) || stays_whole();
+                for region in regions_of_home_camp(device).filter(is_kept) {
+                    add(&mut header["keep"][format!("r{region}")], device);
+                }
             } else if (region_of(device) + REGIONS - 1) % REGIONS < self.partial_regions && !stays_whole() {
                 // Region 1 has the double version, and region 2 the flood that never ends.
                 add(&mut header["keep"][format!("r{}", region_of(device))], device);
