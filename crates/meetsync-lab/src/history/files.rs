@@ -67,7 +67,7 @@ pub enum MachineEvent {
         at: WallMs,
         reason: String,
     },
-    /// Such a node refused about a member of another team that it keeps.
+    /// Such a node refused about a member of another team.
     RefusalAboutOthers {
         node: String,
         at: WallMs,

@@ -104,7 +104,8 @@ impl<'a> NodeView<'a> {
             .filter(|key| !key.is_root())
             .unique()
             .collect_vec();
-        met.lacking.iter().all(|fact| catalog.filed_under(fact).any(|key| flooded.contains(&key)))
+        let lacking = self.script.kept_by_both([self.key, met.witness], &met.lacking);
+        lacking.iter().all(|fact| catalog.filed_under(fact).any(|key| flooded.contains(&key)))
     }
 }
 
@@ -129,7 +130,9 @@ pub struct Evidence<'a> {
 pub enum Unjustified {
     #[error("it cannot have caught up since it was wiped, or joined")]
     NotCaughtUp,
-    #[error("it is new and that is not its team, or it does not keep that team")]
+    #[error(
+        "it is new and that is not its team, or it does not keep that team and its highest version is in conflict"
+    )]
     NotKept,
     #[error("it has met no witness since its start and within the period")]
     NoWitness,
@@ -194,11 +197,11 @@ impl Evidence<'_> {
         let (catalog, verdicts) = (self.catalog(), self.device.verdicts());
         let NodeView { script, key, .. } = self.device;
         let is_new = matches!(self.catch_up, CatchUp::New { .. });
-        require(
-            script.keeps_team(key, team) && (!is_new || script.team_of(key) == Some(team)),
-            Unjustified::NotKept,
-        )?;
-        let in_force = verdicts.roster(team).in_force.map_or(0, |(version, _)| version);
+        require(!is_new || script.team_of(key) == Some(team), Unjustified::NotKept)?;
+        let (roster, is_kept) = (verdicts.roster(team), script.keeps_team(key, team));
+        let in_force = roster.in_force.map_or(0, |(version, _)| version);
+        // With only the heads, it may lack any version below a conflict.
+        require(is_kept || roster.conflicts.iter().all(|&version| version < in_force), Unjustified::NotKept)?;
         let makes_admin = |enrollment, key| {
             catalog
                 .grant(enrollment, key)
@@ -218,7 +221,9 @@ impl Evidence<'_> {
             // The revocation in a notice is lacking by itself, if it matters.
             Says::Charter | Says::Notice { .. } => false,
         };
-        let mut keeping = self.standing().filter(|met| script.keeps_team(met.witness, team));
+        // A partial device takes any witness's word for heads.
+        let is_partial = script.kind_of(key).is_partial();
+        let mut keeping = self.standing().filter(|met| is_partial || script.keeps_team(met.witness, team));
         require(keeping.any(|met| !met.lacking.iter().any(bears_on_team)), Unjustified::Team)
     }
 

@@ -89,13 +89,9 @@ impl Side {
     }
 }
 
-/// A meeting owes no others.
-fn kept_by_both(script: &Script, sides: &[Side; 2], facts: &FactSet) -> FactSet {
-    sides.iter().fold(facts.clone(), |facts, side| script.kept_by(script.kind_of(side.key), facts))
-}
-
+/// Among the facts that both keep.
 fn difference(script: &Script, sides: &[Side; 2], held: fn(&Side) -> &FactSet) -> FactSet {
-    let [a, b] = sides.each_ref().map(|side| kept_by_both(script, sides, held(side)));
+    let [a, b] = sides.each_ref().map(|side| script.kept_by_both([sides[0].key, sides[1].key], held(side)));
     script.difference(&a, &b)
 }
 
@@ -219,7 +215,8 @@ impl<'a> Observation<'a> {
             CatchUp::Confirmed => true,
         } && self.may_admit(side, peer);
         (is_witness && !self.traffic().bytes.contains(&0)).then(|| {
-            let offered = kept_by_both(self.script, &self.sides, &peer.before);
+            let kept = self.script.kept_by_both([side.key, peer.key], &peer.before);
+            let offered = kept | (&peer.before & &self.script.possible_heads);
             let mut lacking = self.script.lacking(&side.after, &offered);
             if !peer.was_alone {
                 // The witness stops offering what another meeting cuts off.

@@ -67,9 +67,7 @@ impl Slowest {
         add_share("% beside another meeting", &|(_, m)| m.overlapped);
         add_share("% with over 3 keys", &|(_, m)| m.carried > 3);
         add_share("% with an earlier release", &|&(step, _)| merged.has_earlier_release(step));
-        add_share("% with a partial device", &|&(step, _)| {
-            merged.has(step, |kind| kind.keeps_only().is_some())
-        });
+        add_share("% with a partial device", &|&(step, _)| merged.has(step, Kind::is_partial));
         add_share("% with a new device", &|&(step, _)| merged.has(step, |kind| kind == Kind::New));
         add_share("% on a phone's flash", &|&(step, _)| is_on_flash(merged, step));
         add_share("% within a minute of a rejoin", &|&(step, _)| is_after_rejoin(merged, step));

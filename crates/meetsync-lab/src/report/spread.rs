@@ -231,13 +231,10 @@ impl<'a> Tracer<'a> {
         )
     }
 
-    /// Those meetings that `may_carry` one bring a removal to each device that keeps its team.
+    /// Those meetings that `may_carry` one bring a removal to each device, whatever it keeps.
     pub fn ideal_of_removal(&self, fact: FactRef, may_carry: impl Fn(usize) -> bool) -> Vec<Option<usize>> {
-        let script = self.merged.script;
         self.ideal_given_failures(fact, |step, device| {
-            may_carry(step)
-                && script.keeps_team(script.nodes[device], script.removals[&fact].team)
-                && !self.was_refused_as_cut_off(device, fact, step)
+            may_carry(step) && !self.was_refused_as_cut_off(device, fact, step)
         })
     }
 

@@ -25,7 +25,7 @@ use crate::world::Random;
 /// One thread would not get round thousands between two samples.
 const NODES_PER_THREAD: usize = 100;
 
-/// A device that keeps one region of 25 all but surely draws a team of it. One that keeps only its own is not asked.
+/// If the network has no other team but flooded ones, nobody is asked about one.
 const MOST_DRAWS: usize = 500;
 
 /// So few that it adds little to a machine's load.
@@ -36,10 +36,11 @@ struct Asked<'a> {
     is_due: bool,
     /// A node that fails to answer counts as refusing.
     refusal: Option<ClientError>,
-    /// Its refusal about another team that it keeps, if it was asked.
+    /// Its refusal about another team, if it was asked.
     about_others: Option<Option<ClientError>>,
-    /// Its refusal about any other team, if it was asked.
-    about_any_team: Option<Option<ClientError>>,
+    /// Whether that counts for the check, and whether for what users feel.
+    is_checked: bool,
+    is_drawn: bool,
 }
 
 impl Machine<'_> {
@@ -61,11 +62,14 @@ impl Machine<'_> {
         let at = self.ms_at(Instant::now()) as WallMs;
         let mut refusals = BTreeMap::<_, Refusals>::new();
         let mut about_any = BTreeMap::new();
-        for Asked { node, is_due, refusal, about_others, about_any_team } in answers.into_iter().flatten() {
-            sample.asked_about_any_team += u32::from(about_any_team.is_some());
-            if let Some(Some(error)) = about_any_team {
-                *about_any.entry(reason(&error)).or_default() += 1;
+        for Asked { node, is_due, refusal, about_others, is_checked, is_drawn } in
+            answers.into_iter().flatten()
+        {
+            sample.asked_about_any_team += u32::from(is_drawn && about_others.is_some());
+            if let (true, Some(Some(error))) = (is_drawn, &about_others) {
+                *about_any.entry(reason(error)).or_default() += 1;
             }
+            let about_others = about_others.filter(|_| is_checked);
             sample.answering += u32::from(refusal.is_none());
             sample.due_to_answer += u32::from(is_due);
             sample.due_and_answering += u32::from(is_due && refusal.is_none());
@@ -103,26 +107,20 @@ impl Machine<'_> {
         let refusal = ask(node.key, team)?;
         let is_of_this_release = is_upgraded || script.kind(node.number) != Kind::Earlier;
         let random = &mut Random::seed_from_u64((node.number as u64) << 32 | u64::from(at));
-        let is_kept = |other| other != team && script.keeps_team(node.key, other);
-        let other = (is_due && is_of_this_release).then(|| self.member_of_a_team(is_kept, random)).flatten();
+        let is_checked = is_due && is_of_this_release;
+        let is_drawn = random.random_bool(ASKED_ABOUT_ANY_TEAM);
+        let other = (is_checked || is_drawn).then(|| self.member_of_another_team(team, random)).flatten();
         let about_others = other.map(|(key, team)| ask(key, team)).transpose()?;
-        let any =
-            random.random_bool(ASKED_ABOUT_ANY_TEAM).then(|| self.member_of_a_team(|it| it != team, random));
-        let about_any_team = any.flatten().map(|(key, team)| ask(key, team)).transpose()?;
-        let asked = Asked { node, is_due, refusal, about_others, about_any_team };
+        let asked = Asked { node, is_due, refusal, about_others, is_checked, is_drawn };
         Ok(node.daemon.is_awake().then_some(asked))
     }
 
-    /// Drawn evenly from the teams that `may_be` it, but for the flooders'.
-    fn member_of_a_team(
-        &self,
-        may_be: impl Fn(ScopeRef) -> bool,
-        random: &mut Random,
-    ) -> Option<(KeyRef, ScopeRef)> {
+    /// Drawn evenly from all teams but its `own` and the flooders'.
+    fn member_of_another_team(&self, own: ScopeRef, random: &mut Random) -> Option<(KeyRef, ScopeRef)> {
         let script = self.script;
         let team = (0..MOST_DRAWS)
             .filter_map(|_| script.world.teams.choose(random))
-            .find(|team| may_be(team.scope) && !script.is_flooded(team.scope))?;
+            .find(|team| team.scope != own && !script.is_flooded(team.scope))?;
         Some((team.devices.choose(random)?.key, team.scope))
     }
 }

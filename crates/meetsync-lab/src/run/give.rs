@@ -6,7 +6,7 @@ use meetsync_cli::api::Fate;
 
 use super::machine::Machine;
 use super::node::{Node, State};
-use crate::catalog::{FactRef, FactSet, set_of};
+use crate::catalog::{FactRef, FactSet, Says, set_of};
 use crate::history::Seen;
 use crate::script::{Action, NodeRef};
 
@@ -56,10 +56,10 @@ impl Machine<'_> {
 
     /// Hands over `share` with its ancestors. Returns how many facts that is, and how many were acknowledged.
     pub fn hand_in_bulk(&self, node: &Node, state: &mut State, share: &FactSet) -> Result<(u64, u64)> {
-        let facts = self.script.catalog.with_ancestors(
-            &self.script.kept_by(self.script.kind(node.number), share.clone()),
-            &state.disk.held,
-        );
+        let facts = self
+            .script
+            .catalog
+            .with_ancestors(&self.script.taken_by(self.script.kind(node.number), share), &state.disk.held);
         let mut taken = 0;
         for batch in &facts.iter().chunks(BATCH_FACTS) {
             let Some(acknowledged) = node.hand(state, &batch.collect_vec())? else { break };
@@ -85,6 +85,11 @@ impl Node<'_> {
         self.note_held(&(stored.map(|(&fact, _)| fact).collect::<FactSet>() - catalog.invalid()));
         for (&fact, result) in facts.iter().zip(results) {
             let is_valid = !catalog.invalid().contains(fact);
+            // It takes the head of a scope that it does not keep, but does not acknowledge it.
+            let is_unkept = matches!(catalog[fact].says, Says::Roster { team, .. } if !self.script.keeps_team(self.key, team));
+            if is_unkept && matches!(result.fate, Fate::Refused { .. }) {
+                continue;
+            }
             complaint =
                 wrong_fate(&result.fate, is_valid, state.disk.held.contains(catalog[fact].via)).or(complaint);
             if is_valid && matches!(result.fate, Fate::Stored | Fate::AlreadyHeld | Fate::Pending) {

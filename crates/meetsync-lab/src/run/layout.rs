@@ -80,6 +80,10 @@ pub fn sharing(
     let second_disk = platform.second_disk.take().context("there is no second folder")?;
     let device = Device::open(platform, folder.identity()?, roomless.settings())?;
     device.declare_current()?;
+    if !config.keep.is_empty() {
+        let store = device.ledger().store();
+        store.mark_has_all_heads(&store.view()?)?;
+    }
     device.share_second_copy(&Folder::read_only(second_folder)?, second_disk.clone())?;
     drop(device);
 

@@ -143,7 +143,7 @@ impl<'a> Node<'a> {
                 script.catalog.enrollments(self.key).take(1).flat_map(|fact| script.catalog.path(fact));
             (chain.chain([CHARTER]).collect(), CatchUp::New { is_briefed: false })
         } else {
-            (script.kept_by(script.kind(self.number), set_of(0..origin.facts)), CatchUp::Confirmed)
+            (script.provisioned_with(script.kind(self.number), origin.facts), CatchUp::Confirmed)
         };
         Disk { held, cursor: origin.cursor, origin: Some(origin), catch_up, ..Disk::wiped() }
     }

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::compile::{Compiler, Problem};
 use super::{NodeRef, Script};
-use crate::catalog::{Catalog, FactRef, FactSet, KeyRef, Says, ScopeRef};
+use crate::catalog::{Catalog, FactRef, FactSet, KeyRef, Says, ScopeRef, set_of};
 use crate::scenario::Header;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +83,24 @@ impl Keep {
     }
 }
 
+/// The rosters that a partial node may hold of a scope that it does not keep: the world's heads, and all later ones.
+pub(super) fn possible_heads(catalog: &Catalog, world_end: FactRef) -> FactSet {
+    let later = (world_end..catalog.end()).filter(|&fact| matches!(catalog[fact].says, Says::Roster { .. }));
+    heads_among(catalog, 0..world_end).into_iter().chain(later).collect()
+}
+
+/// The rosters with each chain's highest version for each team.
+fn heads_among(catalog: &Catalog, facts: impl IntoIterator<Item = FactRef>) -> FactSet {
+    let roster = |fact: FactRef| match catalog[fact].says {
+        Says::Roster { team, version, .. } => Some(((catalog[fact].via, team), (version, fact))),
+        _ => None,
+    };
+    let versions = facts.into_iter().filter_map(roster).into_group_map();
+    let heads =
+        versions.into_values().flat_map(|all| all.into_iter().max_set_by_key(|&(version, _)| version));
+    heads.map(|(_, fact)| fact).collect()
+}
+
 /// Every admin and device, the scope's rosters, and all that is signed within it. A revocation goes with its enrollment.
 fn is_kept(catalog: &Catalog, scope: ScopeRef, fact: FactRef) -> bool {
     let entry = &catalog[fact];
@@ -111,6 +129,22 @@ impl Script {
     /// Those of `facts` that such a node keeps.
     pub fn kept_by(&self, kind: Kind, facts: FactSet) -> FactSet {
         if let Kind::Partial(set) = kind { facts & &self.keeps[set].facts } else { facts }
+    }
+
+    /// Those of `facts` that both keys' nodes keep.
+    pub fn kept_by_both(&self, keys: [KeyRef; 2], facts: &FactSet) -> FactSet {
+        keys.iter().fold(facts.clone(), |facts, &key| self.kept_by(self.kind_of(key), facts))
+    }
+
+    /// What such a node holds if its snapshot has the facts before `end`. Of other scopes it has only the world's heads.
+    pub fn provisioned_with(&self, kind: Kind, end: FactRef) -> FactSet {
+        self.kept_by(kind, set_of(0..end)) | (&self.possible_heads & set_of(0..self.world.end))
+    }
+
+    /// Those of `facts` that such a node takes: what it keeps, and the heads of the other scopes.
+    pub fn taken_by(&self, kind: Kind, facts: &FactSet) -> FactSet {
+        let kept = self.kept_by(kind, facts.clone());
+        heads_among(&self.catalog, (facts - &kept - &self.junk) & &self.possible_heads) | kept
     }
 
     pub fn scopes_kept_by(&self, kind: Kind) -> &[ScopeRef] {

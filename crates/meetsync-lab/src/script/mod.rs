@@ -55,6 +55,8 @@ pub struct Script {
     /// Of the nodes that are not usual.
     kinds: HashMap<KeyRef, Kind>,
     keeps: Vec<kinds::Keep>,
+    /// The rosters that may cross outside the scopes that a partial node keeps. It is empty if there is no such node.
+    pub possible_heads: FactSet,
     /// Once the facts are signed.
     spool: Option<Spool>,
 }
@@ -160,6 +162,11 @@ impl Script {
             .flat_map(|step| if let Action::Give { facts, .. } = &step.action { &facts[..] } else { &[] });
         let named_facts = given.map(|&(_, fact)| fact).collect();
         Ok(Self {
+            possible_heads: if keeps.is_empty() {
+                FactSet::new()
+            } else {
+                kinds::possible_heads(&catalog, world.end)
+            },
             keeps: kinds::Keep::all(&catalog, keeps),
             world,
             catalog,

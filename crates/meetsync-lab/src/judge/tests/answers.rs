@@ -113,13 +113,23 @@ fn a_wiped_device_must_catch_up_and_be_confirmed() {
 }
 
 #[test]
-fn a_team_is_answered_for_only_if_the_device_and_its_witness_keep_it() {
-    for (partial, objection) in [("d1", Unjustified::NotKept), ("d2", Unjustified::Team)] {
-        let judge = Judge::with_partial(&[partial]);
-        let case = judge.case(&[], &[(2, &[])]);
-        assert_eq!((case.roster(), case.trusted(9)), (Ok(()), Ok(())));
-        assert_eq!(case.check(Subject::Roster(judge.script.world.teams[2].scope)), Err(objection));
-    }
+fn a_whole_device_answers_for_a_team_only_if_its_witness_keeps_it() {
+    let judge = Judge::with_partial(&["d2"]);
+    let case = judge.case(&[], &[(2, &[])]);
+    assert_eq!((case.roster(), case.trusted(9)), (Ok(()), Ok(())));
+    assert_eq!(case.check(Subject::Roster(judge.script.world.teams[2].scope)), Err(Unjustified::Team));
+}
+
+#[test]
+fn a_partial_device_answers_for_another_scope_only_from_its_witnesses_head_and_with_no_conflict_there() {
+    let twin =
+        r#"{"do": "roster", "by": "d12", "team": 3, "version": 2, "members": ["d13"], "name": "twin"}"#;
+    let judge = Judge::of(&[super::SCENARIO, twin].join("\n"), |header| {
+        header.keep.insert("r0/t0".into(), vec!["d1".into()]);
+    });
+    assert_eq!(judge.case(&["version 2"], &[(2, &["version 1"])]).roster(), Ok(()));
+    assert_eq!(judge.case(&["version 1"], &[(2, &["version 2"])]).roster(), Err(Unjustified::Team));
+    assert_eq!(judge.case(&["version 2", "twin"], &[(2, &[])]).roster(), Err(Unjustified::NotKept));
 }
 
 #[test]
