@@ -1,11 +1,14 @@
 //! A removal overtakes any honest backlog within a second, passes through hubs that are behind, and is displaced by no thief
 //! outside its own subtree.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use meetsync::Device;
 use meetsync::fact::{Date, Fact, FactId, Key, Role};
-use meetsync_testkit::link::both_ways;
+use meetsync_testkit::link::{Meeting, both_ways};
 use meetsync_testkit::network::{TEAMS, count_held, give};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network, scope};
 
 const MONDAY: Date = 1_000_000;
@@ -58,6 +61,24 @@ fn the_latest_removal_overtakes_those_of_all_other_teams_whatever_its_signers_cl
         let (before, removal) = removal(&net.teams[7][0], date);
         assert_crosses_in_a_second(&net, &[&first[..], &before].concat(), &[&backlog, &removal], &removal);
     }
+}
+
+/// The search finds all of it at once, and the link is gone before any news is named.
+#[test]
+fn it_overtakes_a_small_backlog_on_a_poor_link() {
+    let net = Network::new();
+    let speed =
+        Speed { byte: Duration::from_micros(133), round_trip: Duration::from_millis(300), ..Speed::STANDARD };
+    let removals = [3, 11, 19].map(|team| removal(&net.teams[team][0], FRIDAY));
+    let (before, removals): (Vec<_>, Vec<_>) = removals.into_iter().unzip();
+    let backlog = for_all(&net, 200, MONDAY, 1, 0..5);
+    both_ways(|order| {
+        let (carrier, gate) = net.pair(&before.concat());
+        [&removals.concat(), &backlog].into_iter().for_each(|facts| give(&carrier, facts));
+        Meeting::over_radio(order([&carrier, &gate]), speed, Duration::from_secs(2), &net.clock, || false);
+        assert!(count_held(&gate, &backlog) < backlog.len() / 2);
+        assert_eq!(count_held(&gate, &removals.concat()), 3, "they wait behind the backlog");
+    });
 }
 
 #[test]
