@@ -87,6 +87,10 @@ impl Agreements {
                 self.team_words.add(&evicted, self.period, self.caps.team_word_bytes);
             }
         }
+        debug_assert!(
+            kept.is_sorted_by(|a, b| a.as_of >= b.as_of),
+            "an answer takes the last for the oldest"
+        );
     }
 
     /// Adds where a meeting has brought all of a witness's heads, and returns whether that is now so everywhere. A weak link

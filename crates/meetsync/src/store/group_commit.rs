@@ -240,8 +240,9 @@ impl Commit<'_> {
         view.log.cache(staged.filter(|record| record.at >= self.start).collect());
         let mut groups = commits.groups.lock();
         // Freeing a view takes time, so these outlive the locks.
-        let _old = (std::mem::replace(&mut *self.store.current.write(), view), groups.pop_front());
+        let old = (std::mem::replace(&mut *self.store.current.write(), view), groups.pop_front());
         drop(groups);
+        debug_assert!(old.0.end <= self.view.end, "a commit has hidden facts that were visible");
         if is_timed() && self.facts().any(|fact| fact.revoked_key().is_some()) {
             drop(phase!("in_force"));
         }
