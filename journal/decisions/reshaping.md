@@ -12,9 +12,8 @@
 | one enum for the wait for a second witness | +67 | |
 | a question settles once | +64 | |
 | the moves for the test of imports | +69, of which `trust/` lost 959 | the same, for these five together |
-| the test of limits, and assertions | +12 | not compared |
-| no empty `RevokedIn` | −5 | it changes the wire |
-| after | 76,707 | |
+| the test of limits, and assertions | +8 | not compared |
+| after | 76,708 | |
 
 ## Release 0.1.0
 
@@ -26,6 +25,8 @@ The plan was to send 0.1.0 down the path of [still older programs](older-peers.m
 - **It was sent the same 224 revocations every time.** It cannot be asked which it lacks. So 64 are fixed, and the others are drawn anew in each meeting, shared down the tree. With the real program, 60 meetings carried the sampled ones of 600 each way. That draw costs 47 lines.
 
 Each side takes only the revocations of keys that it knows, so the revocation of a key that the receiver has never seen enrolled stays behind. Neither side is the other's witness, so no answer rests on such a meeting.
+
+The empty `RevokedIn` with which an exchange begins served only 0.1.0, and is still sent. [A patch](reshaping-no-empty-account.patch) removes it, and passed 500 seeds and all but one of the library's integration tests. With it an idle meeting of whole devices took 2,474 bytes, and that of a partial device 48 more, where a test allows 32. That test's bound was not raised for five lines.
 
 ## Old formats
 
