@@ -38,7 +38,7 @@ fn the_manual_has_the_defaults_of_the_settings() {
         ("a meeting in which nothing moves", &[settings.idle_timeout.as_secs() as usize]),
         ("the memory of all meetings", &[settings.meeting_memory_bytes]),
         ("the disk's reserve", &[settings.disk_reserve_bytes as usize]),
-        ("one author's pending facts", &[settings.max_pending_facts as usize]),
+        ("one author's pending facts", &[settings.max_pending_facts]),
         ("a device |", &[settings.allowances.device_bytes as usize]),
         ("a team's admin", &[settings.allowances.team_bytes as usize]),
         ("a region's admin", &[settings.allowances.region_bytes as usize]),
