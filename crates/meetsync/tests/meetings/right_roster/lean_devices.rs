@@ -298,6 +298,21 @@ fn heads_go_ahead_of_the_names_of_two_regions_revoked_subkeys() {
 }
 
 #[test]
+fn a_removal_crosses_beside_a_thief_who_keeps_the_members_differing() {
+    both_ways(|order| {
+        let scene = Scene::new();
+        let Scene { net, depot, phone, .. } = &scene;
+        let thief = &net.teams[5][0];
+        let puppets = (0..3000).map(|_| net.enroll(thief, Role::Device));
+        give(depot, &Vec::from_iter(puppets.flat_map(|it| [it.enrollment(), net.revoke(thief, &it)])));
+        let removal = [scene.removal(2)];
+        give(depot, &removal);
+        Meeting::over_radio(order([phone, depot]), WEAK, Duration::from_secs(3), &net.clock, || false);
+        assert_eq!(count_held(phone, &removal), 1);
+    });
+}
+
+#[test]
 fn a_thief_who_invents_teams_takes_a_bounded_part_of_a_phone_and_stops_only_its_own() {
     let scene = Scene::new();
     let Scene { net, depot, phone, driver } = &scene;

@@ -10,6 +10,10 @@ use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::{Host, Result};
 use crate::store::address::{self, Span, Tier};
 
+/// With a partial device, heads wait for the members only for this part of the usual bytes. Other scopes' removals cross
+/// in no other way, and a thief can keep the members differing for as long as a meeting lasts.
+const LEAN_WAIT_PART: u64 = 16;
+
 #[derive(Default)]
 pub(super) struct Backlog {
     /// Some span differs by more than a short meeting can carry.
@@ -61,15 +65,16 @@ impl Leader {
         progress: &MeetingProgress,
         moved_bytes: u64,
     ) -> bool {
-        let has_waited = moved_bytes >= host.caps().ahead_of_heads_bytes;
         if heads.are_owed() {
+            let has_waited = moved_bytes >= host.caps().ahead_of_heads_bytes / LEAN_WAIT_PART;
             let is_next =
                 has_waited || (progress.has_settled_members() && self.own_teams.is_settled(progress));
             return self.has_finished
                 || progress.is_complete()
                 || (is_next && !self.is_searching_for_revocations());
         }
-        let is_spread = self.is_backlog_spread(host);
+        let (is_spread, has_waited) =
+            (self.is_backlog_spread(host), moved_bytes >= host.caps().ahead_of_heads_bytes);
         let is_next = || is_spread && progress.has_settled_members() && self.own_teams.is_settled(progress);
         self.needs_heads(host, heads) && !self.is_searching_for_revocations() && (has_waited || is_next())
     }
