@@ -10,6 +10,8 @@ A partial phone met phones of five other regions in turn, each with 6,000 revoke
 
 No fix was tried. The digests of pages that matched nothing could be remembered until a subkey is enrolled. That needs a cap of its own, and a digest that outlives an enrollment would hide a revocation.
 
+With 3 million facts, two regions' phones took 173 KB the first time, and 11 KB when they met again. The names now wait for the search and [the heads](../decisions/lean-devices.md), so they take only airtime that is left over.
+
 The marked test is `the_revoked_subkeys_of_several_regions_are_named_only_once`.
 
 Such a memory would hardly help in use: a region enrolls hundreds of subkeys a day, and each would void it.

@@ -58,6 +58,8 @@ The judge now also checks that a device which has caught up holds all that it ke
 
 ## What a partial device holds and refuses
 
+> **Superseded in part.** A partial device now also [holds every team's heads](lean-devices.md), and answers from them. Drivers need no longer be whole.
+
 - It holds every admin and device of the network, and their revocations. Of the rest it holds its scopes' rosters, and all that the keys in them have signed. [Its own subtree is no exception](own-scope.md).
 - It answers as a whole device would, or refuses with `not_kept`: about other teams, about a key that is unknown or cut off, and in place of a no if the roster lists a member from another scope. [Limit H](../../docs/promises.md#what-no-system-can-do) is the one exception.
 - It is a witness only for what it keeps. So its meetings end as `partial`, only devices that keep no more catch up from it, and it signs no snapshot or whole bundle.
