@@ -63,9 +63,20 @@ def acknowledged(history: History, calls: Iterable[Call]) -> int:
 
 
 def lacking(history: History, run: Run, facts: int, has_compacted: bool) -> int:
-    """Those that the run began without. An operator who compacts has asked for the cut-off ones to go."""
+    """Those that the run began without. An operator who compacts has asked for the cut-off and the replaced ones to go."""
     lost = set(history.numbering.members(facts & ~run.listings[0].mask))
-    return history.numbering.mask(lost - droppable(history, run, lost) if has_compacted else lost)
+    if has_compacted:
+        lost = {id for id in lost - droppable(history, run, lost) if not is_replaced(history, run, id)}
+    return history.numbering.mask(lost)
+
+
+def is_replaced(history: History, run: Run, id: str) -> bool:
+    """Whether it is a roster that the device need not keep, and the run began with a higher version by the same chain."""
+    catalog, held = history.catalog, run.trust(run.listings[0].length)
+    if id not in history.views or catalog.kind(id) != "roster" or history.keeps_fact(run.device, id):
+        return False
+    by_its_chain = (other for other in catalog.rosters[catalog.body(id)["team"]] if catalog.chain(other) == catalog.chain(id))
+    return any(held.holds(other) and catalog.body(other)["version"] > catalog.body(id)["version"] for other in by_its_chain)
 
 
 def check_in_force(history: History, findings: Findings, run: Run) -> None:
