@@ -7,6 +7,8 @@ from ..judge.verdicts import claims, possible_lengths, possible_notices
 from ..judge.visits import Visit
 from .lines import AS_WHOLE
 
+AFTER_AN_OLD_PEER = ". That peer is of the earlier release, and sends no roster of another scope (bug 9900)"
+
 
 def check(history: History, findings: Findings) -> None:
     for device in history.keeps:
@@ -45,7 +47,8 @@ def check_answer(history: History, findings: Findings, call: Call, visits: list[
     elif any(was_revoked_elsewhere(history, call, visit) for visit in visits):
         findings.count("contract, limits D and H: yeses for a key that was enrolled again after the witness had been met")
     else:
-        findings.require(False, AS_WHOLE, call, f"answered {call.body}, which the facts of {visits[-1].peer} rule out")
+        is_known = visits[-1].peer.is_old and "team" in call.args and not history.keeps_scope(call.run.device, call.args["team"])
+        findings.require(False, AS_WHOLE, call, f"answered {call.body}, which the facts of {visits[-1].peer} rule out{AFTER_AN_OLD_PEER * is_known}")
 
 
 def agrees_with(history: History, call: Call, visit: Visit) -> bool:

@@ -4,6 +4,7 @@ import os
 import unittest
 from pathlib import Path
 
+from known_issues import known_issue
 from support import NO, STALE, YES, Device, ProcessTest
 from test_kept_in_repair import enroll
 
@@ -103,6 +104,18 @@ class WithThePreviousRelease(ProcessTest):
 
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
+
+    @known_issue(9900, "the depot has the removal")
+    def test_its_removal_of_a_member_ends_the_yes_on_a_phone_of_another_region(self):
+        self.begin(self.device("root"), Previous(self, "depot"))
+        phone, request = self.root.request("phone", "--keep", "south")
+        phone.ok("accept", self.root.ok("enroll", request, "--scope", "south", "--even-if-stale", "--yes")["welcome"])
+        phone.serve().ok("meet", self.root.address)
+        self.assertEqual(self.answers(phone)[0], YES)
+        self.root.ok("roster", "remove", TEAM, self.kept, "--even-if-stale")
+        self.depot.meet(self.root)
+        self.assertEqual((self.answers(self.depot)[0], phone.ok("meet", self.depot.address)["unsettled"]), (NO, []))
+        self.assertNotEqual(self.answers(phone)[0], YES, "the depot has the removal")
 
     def test_its_store_opens_whole_after_the_upgrade(self):
         self.begin(Previous(self, "root"), Previous(self, "depot"))
