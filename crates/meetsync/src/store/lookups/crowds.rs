@@ -198,24 +198,45 @@ impl Crowds {
         let mut heaviest = 0;
         for row in places.chunk_by_mut(are_in_a_row) {
             row.sort_by_key(child);
-            let mut load = 0;
+            // For each child: its places, what it adds to the load, and the class that it has by itself.
+            let mut children = Vec::new();
             for below in row.chunk_by_mut(|a, b| child(a) == child(b)) {
-                load += if child(&below[0]).is_some() {
-                    self.weigh(below, depth + 1, weights)
-                } else {
-                    below.len()
-                };
+                let is_leaf = child(&below[0]).is_none();
+                let load = if is_leaf { below.len() } else { self.weigh(below, depth + 1, weights) };
+                let own = below
+                    .iter()
+                    .map(|place| weights[*place])
+                    .fold(self.weight_of(below, load, depth), Weight::max);
+                children.push((&*below, load, own.class));
             }
-            // Honest admins seldom revoke one key after another that they have only just enrolled.
-            let weight = if self.entries[row[0]].is_key_new { load * load } else { load };
-            let weight = weight.div_ceil(USUAL_LOAD.get(depth).copied().unwrap_or(1));
-            let weight = Weight { class: weight.next_power_of_two().ilog2() as u8, depth: depth as u8 };
-            let remembered = row.iter().map(|place| self.entries[*place].remembered);
-            let weight = remembered.filter(|it| it.depth == weight.depth).fold(weight, Weight::max);
-            row.iter().for_each(|place| weights[*place] = weights[*place].max(weight));
+            // A child does not answer for much heavier siblings, or a few thieves would make a crowd of their region.
+            children.sort_by_key(|(.., class)| *class);
+            let (mut counted, mut load, mut remembered) = (children.iter().peekable(), 0, Weight::default());
+            for (below, _, class) in &children {
+                while let Some((alike, its_load, _)) =
+                    counted.next_if(|it| it.2 <= class.saturating_add(ALIKE))
+                {
+                    load += its_load;
+                    let all = alike.iter().map(|place| self.entries[*place].remembered);
+                    remembered =
+                        all.filter(|it| usize::from(it.depth) == depth).fold(remembered, Weight::max);
+                }
+                // What is remembered may stem from the time when those siblings were light.
+                let remembered = if counted.peek().is_none() { remembered } else { Weight::default() };
+                let weight = self.weight_of(below, load, depth).max(remembered);
+                below.iter().for_each(|place| weights[*place] = weights[*place].max(weight));
+            }
             heaviest = heaviest.max(load);
         }
         heaviest.min(MOST_OF_CHILD)
+    }
+
+    /// What a `load` at this `depth` weighs for the entries at `places`.
+    fn weight_of(&self, places: &[usize], load: usize, depth: usize) -> Weight {
+        // Honest admins seldom revoke one key after another that they have only just enrolled.
+        let weight = if self.entries[places[0]].is_key_new { load * load } else { load };
+        let weight = weight.div_ceil(USUAL_LOAD.get(depth).copied().unwrap_or(1));
+        Weight { class: weight.next_power_of_two().ilog2() as u8, depth: depth as u8 }
     }
 }
 
@@ -320,10 +341,12 @@ mod tests {
 
     #[test]
     fn a_revocation_keeps_a_place_behind_floods_at_any_level_that_outlast_many_evictions() {
-        let floods: [(u32, Sponsors); 6] = [
+        let floods: [(u32, Sponsors); 8] = [
             (1, |thief, _| vec![0, 100 + thief]),
             (30, |thief, _| vec![1 + thief % 25, 100 + thief]),
             (100, |thief, _| vec![1 + thief % 25, 100 + thief]),
+            (30, |thief, _| vec![thief % 3, 100 + thief]),
+            (100, |thief, _| vec![thief % 25, 100 + thief]),
             (1, |thief, number| vec![100 + thief, number]),
             (6, |thief, number| vec![100 + thief, number]),
             (30, |thief, number| vec![0, 0, 100 + thief, number]),
