@@ -71,6 +71,7 @@ BESIDE = {
     "median": "median {}",
     "worst": "worst {}",
     "samples": "of {}",
+    "slowest in the feed": "{} in the feed",
     "median CPU ms": "median {} ms",
     "median syncs": "{} syncs",
     "own cores in use, %": "cores {}% full",

@@ -2,6 +2,9 @@
 //!
 //! The device takes a week's facts through its local API, and another week's from a third device over loopback, and
 //! merges its index meanwhile. Only meetings that end before the first is over count. Then new devices take over.
+//!
+//! The revocation is in force once the taker answers that the key is untrusted. Its feed goes by the log, and so shows it
+//! only after the commit that was under way. Both times are given.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -9,9 +12,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use meetsync_cli::api::Answer;
 use rand::RngExt;
 
-use super::revocations::{deliver, spread};
+use super::revocations::{Crossing, deliver, spread};
 use super::traffic::{self, Revoked, Traffic, is_plain_device};
 use super::{Figures, Stage, both, checks, mean, side_by_side};
 use crate::bench::ground::{Batch, Ground};
@@ -26,6 +30,7 @@ const WEEK: usize = 140_000;
 const FACTS_PER_MEETING: usize = 1000;
 const REQUEST_FACTS: usize = 8192;
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const ASKED_EVERY: Duration = Duration::from_millis(1);
 
 struct Work {
     devices: [Member; 2],
@@ -46,7 +51,8 @@ struct Devices {
 
 /// What one pair showed.
 struct Turn {
-    round_trips: Vec<Option<f64>>,
+    /// Until the answer, and until the feed.
+    round_trips: Vec<[Option<f64>; 2]>,
     /// The share of its own cores that the busy device used meanwhile.
     load: f64,
 }
@@ -70,7 +76,11 @@ pub(super) fn measure(stage: &Stage, ground: &mut Ground) -> Result<Figures> {
         let play = |mut devices: Devices| Ok((play(&mut devices, ground, &work, is_enough)?, devices));
         turns.extend(on_cores(others, || side_by_side(devices, play))?.into_iter().map(|(turn, _)| turn));
     }
-    let mut figures = spread(turns.iter().flat_map(|turn| turn.round_trips.iter().copied()));
+    let [mut figures, in_feed] =
+        [0, 1].map(|until| spread(turns.iter().flat_map(|turn| &turn.round_trips).map(|both| both[until])));
+    figures.extend(
+        ["median in the feed", "slowest in the feed"].into_iter().zip(in_feed).map(|(name, it)| (name, it.1)),
+    );
     let loads = turns.iter().flat_map(|turn| turn.round_trips.iter().map(|_| 100.0 * turn.load));
     figures.push(("own cores in use, %", mean(loads)));
     Ok(figures)
@@ -131,7 +141,7 @@ fn play(devices: &mut Devices, ground: &Ground, work: &Work, is_enough: impl Fn(
             checks::give(&mut pair[carrier], ground, &revoked.batch)?;
             thread::sleep(*pause);
             pair[1 - carrier].gains(ground)?;
-            let sample = deliver(pair, ground, carrier, &revoked.keys)?;
+            let sample = deliver_and_ask(pair, ground, carrier, revoked)?;
             if imports.is_finished() {
                 break;
             }
@@ -150,4 +160,37 @@ fn play(devices: &mut Devices, ground: &Ground, work: &Work, is_enough: impl Fn(
     pair[busy].gains(ground)?;
     ensure!(!pair[busy].held.is_disjoint(&work.backlog.facts), "none of the backlog came");
     Ok(turn)
+}
+
+/// The round trips until the taker first answers no, and until its feed shows the revocation.
+fn deliver_and_ask(
+    pair: &mut [Phone; 2],
+    ground: &Ground,
+    carrier: usize,
+    revoked: &Revoked,
+) -> Result<[Option<f64>; 2]> {
+    let (mut taker, key) = (pair[1 - carrier].client.clone(), ground.catalog.keys.public(revoked.keys[0]));
+    let is_over = AtomicBool::new(false);
+    let ask = || {
+        while !is_over.load(Ordering::SeqCst) {
+            if taker.check(key, None).is_ok_and(|answer| answer == Answer::Untrusted) {
+                return Some(Instant::now());
+            }
+            thread::sleep(ASKED_EVERY);
+        }
+        None
+    };
+    let (in_feed, answered) = thread::scope(|scope| {
+        let (asker, in_feed) = (scope.spawn(ask), deliver(pair, ground, carrier, &revoked.keys));
+        is_over.store(true, Ordering::SeqCst);
+        (in_feed, crate::join(asker))
+    });
+    let in_feed = in_feed?;
+    ensure!(
+        answered.is_none_or(|at| at > in_feed.up),
+        "a key was untrusted before its revocation was carried there"
+    );
+    // A no counts only if the revocation has then come in the feed too.
+    let arrival = in_feed.arrival.map(|shown| answered.map_or(shown, |answered| answered.min(shown)));
+    Ok([Crossing { arrival, ..in_feed }, in_feed].map(Crossing::round_trips))
 }

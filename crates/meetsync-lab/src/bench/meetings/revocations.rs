@@ -175,7 +175,7 @@ fn play(pair: &mut [Phone; 2], ground: &Ground, plan: &Plan, thieves: Thieves) -
         }
     }
     pair.iter_mut().try_for_each(Phone::settle)?;
-    let round_trips = deliver(pair, ground, plan.carrier, &plan.revoked)?;
+    let round_trips = deliver(pair, ground, plan.carrier, &plan.revoked)?.round_trips();
 
     let address = pair[1].address()?;
     let report = pair[0].client.meet(address, None)?;
@@ -201,14 +201,28 @@ fn play(pair: &mut [Phone; 2], ground: &Ground, plan: &Plan, thieves: Thieves) -
     Ok(Sample { round_trips, refused })
 }
 
-/// The first of `pair` dials. Returns the round trips until the feed of the side that is not the `carrier` had shown
-/// all the revocations, if it did before the link was cut. They must be in force from that moment.
+/// When a link came up, and when its revocations were first seen to be in force, if they were.
+#[derive(Clone, Copy)]
+pub(super) struct Crossing {
+    pub up: Instant,
+    pub arrival: Option<Instant>,
+}
+
+impl Crossing {
+    pub fn round_trips(self) -> Option<f64> {
+        let took = self.arrival.map(|at| at - self.up).filter(|&took| took <= MEETING);
+        took.zip(Shape::STANDARD.rtt_ms).map(|(took, rtt_ms)| ms(took) / rtt_ms)
+    }
+}
+
+/// The first of `pair` dials. The revocations have arrived once the feed of the side that is not the `carrier` has shown
+/// them all, if it does before the link is cut. They must be in force from that moment.
 pub(super) fn deliver(
     pair: &mut [Phone; 2],
     ground: &Ground,
     carrier: usize,
     revoked: &[KeyRef],
-) -> Result<Option<f64>> {
+) -> Result<Crossing> {
     let (dialer, address) = (pair[0].client.clone(), pair[1].address()?);
     let (has_arrived, is_link_down) = (AtomicBool::new(false), AtomicBool::new(false));
     let taker = &mut pair[1 - carrier];
@@ -238,6 +252,5 @@ pub(super) fn deliver(
     let (up, _) = call?.link.context("the link never came up")?;
     let arrival = arrival?;
     ensure!(arrival.is_none_or(|at| at > up), "a device held a revocation before it was carried there");
-    let took = arrival.map(|at| at - up).filter(|&took| took <= MEETING);
-    Ok(took.zip(Shape::STANDARD.rtt_ms).map(|(took, rtt_ms)| ms(took) / rtt_ms))
+    Ok(Crossing { up, arrival })
 }
