@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AllowanceWarning, CallerError, Device, DiskError, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
+use crate::revocations::Ahead;
 use crate::store::{Generation, Position, Record};
 use crate::trust::Trust;
 
@@ -128,6 +129,8 @@ struct Reported {
     warned_of: Vec<Key>,
     disk_full: bool,
     damaged: bool,
+    /// The revocations that were reported ahead of their commit, until the log has been read up to there.
+    ahead: Vec<FactId>,
 }
 
 impl Device {
@@ -177,6 +180,10 @@ impl Watcher {
     }
 
     fn look(&mut self) -> Result<Changes, Error> {
+        // All that follows would wait for their commit.
+        if let events @ [_, ..] = &self.reported.note_ahead(&self.device.0.ledger.ahead())[..] {
+            return Ok(Changes { events: events.to_vec(), wake_in: Some(Duration::ZERO) });
+        }
         // Read the freshness first, so that `Fresh` never comes before the revocations of the meeting that
         // caused it.
         let freshness = self.device.freshness()?;
@@ -201,6 +208,10 @@ impl Watcher {
         self.cursor = view.cursor_at(next)?;
         self.place = Some((view.generation(), next));
         let is_behind = next < view.end();
+        events.retain(|it| !matches!(it, Event::KeyRevoked { id, .. } if self.reported.ahead.contains(id)));
+        if !is_behind {
+            self.reported.ahead.clear();
+        }
         self.reported.note_allowances(warnings, &mut events);
         events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
         if !is_behind || freshness.is_err() {
@@ -216,6 +227,15 @@ impl Watcher {
 }
 
 impl Reported {
+    fn note_ahead(&mut self, ahead: &Ahead) -> Vec<Event> {
+        let news = ahead.revocations().filter(|fact| !self.ahead.contains(&fact.id())).collect_vec();
+        self.ahead.extend(news.iter().map(|fact| fact.id()));
+        let event = |fact: &Fact| {
+            Some(Event::KeyRevoked { key: fact.revoked_key()?, by: fact.author(), id: fact.id() })
+        };
+        news.into_iter().filter_map(event).collect()
+    }
+
     /// A subtree that has only grown is no news.
     fn note_allowances(&mut self, warnings: Vec<AllowanceWarning>, events: &mut Vec<Event>) {
         let before =

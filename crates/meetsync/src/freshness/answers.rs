@@ -27,7 +27,8 @@ pub struct Answer<T> {
 impl AnswerContext<'_> {
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, NoAnswer> {
         let trust = &self.trust;
-        let (grants, support) = match (trust.standing(key)?, team) {
+        let standing = if self.ahead.is_on(&[*key]) { Standing::Revoked } else { trust.standing(key)? };
+        let (grants, support) = match (standing, team) {
             // It may be a subkey somewhere else, which a device that holds everything would know.
             (Standing::CutOff, _) if self.holds_only_part() => (Vec::new(), self.support_for_everything()?),
             // No further fact can undo a revocation. But a key that is only cut off can be enrolled again.

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use crate::fact::{Date, Key};
 use crate::ingest::Ledger;
-use crate::revocations::Doubts;
+use crate::revocations::{Ahead, Doubts};
 use crate::store::{StoreError, Subtree};
 use crate::trust::Trust;
 pub use agreement::{Agreement, CoveredHeads};
@@ -65,7 +65,9 @@ pub(crate) struct AnswerContext<'a> {
     pub has_lost_past: bool,
     /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
     pub is_only_briefed: bool,
+    /// The doubted keys, and those whose revocations are `ahead`.
     pub declined: Doubts,
+    pub ahead: Ahead,
     pub ledger: &'a Ledger,
 }
 

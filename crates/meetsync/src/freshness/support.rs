@@ -334,7 +334,8 @@ impl AnswerContext<'_> {
                 .unvouched_subtrees(view)?
                 .first()
                 .and_then(|it| it.last().or(view.roots().first()))
-                .copied());
+                .copied()
+                .or(self.ahead.keys().next()));
         };
         admins.extend(view.roots().iter().map(|root| Subtree::from_iter([*root])));
         for admin in admins {

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::home::{HomeHost, has_only_orphans};
-use super::{Circumstances, Doubts, HomeRecord, Seals};
+use super::{Ahead, Circumstances, Doubts, HomeRecord, Seals};
 use crate::fact::{Fact, Key, Verified, VerifyError};
 use crate::ingest::Ledger;
 use crate::store::{Result, Store, SubtreeSet, View};
@@ -69,6 +69,15 @@ impl Ledger {
 
     pub(crate) fn doubts(&self) -> Doubts {
         self.home.doubts()
+    }
+
+    pub(crate) fn ahead(&self) -> Ahead {
+        self.home.ahead()
+    }
+
+    /// The caller must not hold the commit lock.
+    pub(crate) fn settle_ahead(&self) -> Result<()> {
+        self.home.settle_ahead(self)
     }
 
     pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {

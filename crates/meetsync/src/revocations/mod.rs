@@ -22,7 +22,7 @@ mod taking_over;
 pub(crate) use circumstances::Circumstances;
 pub use home::Unpack;
 pub use home::file::{Carrier, HomeFile, HomeRecord, Label, Loss, NAMES, Name, Origin, REVOCATIONS, Reading};
-pub(crate) use home::{Doubts, Home, STRANGER, Stake};
+pub(crate) use home::{Ahead, Doubts, Home, STRANGER, Stake};
 use seals::file::Seal;
 pub use seals::{Seals, SecondWord};
 pub(crate) use second_copy::SecondCopy;

@@ -5,8 +5,9 @@
 //! is kept for it. If one fails, so do all that were built on it. `journal/decisions/syncs.md` has the reasons.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -19,6 +20,9 @@ use crate::fact::Fact;
 use crate::platform::phase::{is_timed, phase};
 use crate::platform::right_of_way::{self, RightOfWay};
 
+/// Most holders are done sooner, and going ahead of one costs a round of syncs.
+const HELD_UP_AFTER: Duration = Duration::from_millis(1);
+
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
 /// What became of a group, once that is known.
 pub(super) type Outcome = Arc<OnceLock<Result<()>>>;
@@ -27,6 +31,7 @@ pub(super) type Outcome = Arc<OnceLock<Result<()>>>;
 pub(super) struct Commits {
     /// Held by whoever stages records, or replaces the current view by other means.
     lock: Mutex<()>,
+    does_holder_give_way: AtomicBool,
     waiting: AtomicUsize,
     /// Those of them that have a claim to the right of way.
     waiting_with_claim: AtomicUsize,
@@ -62,30 +67,46 @@ pub(super) struct Base {
 }
 
 impl Commits {
-    pub fn lock(&self) -> CommitLock<'_> {
+    /// A caller that `gives_way` ends its transaction soon after another begins to wait. One with the right of way calls
+    /// `when_held_up` if it has to wait for any other kind of holder.
+    pub fn lock(&self, gives_way: bool, when_held_up: impl FnOnce()) -> CommitLock<'_> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
-        let lock = self.lock_after_revocations();
+        let lock = self.lock_after_revocations(gives_way, when_held_up);
         self.waiting.fetch_sub(1, Ordering::Relaxed);
         lock
     }
 
     /// Lets as many revocations go first as wait when its turn comes, and no more, so that a stream keeps nobody out.
-    fn lock_after_revocations(&self) -> CommitLock<'_> {
-        let _phase = phase!("lock");
+    fn lock_after_revocations(&self, gives_way: bool, when_held_up: impl FnOnce()) -> CommitLock<'_> {
         let claims = usize::from(right_of_way::has_claim());
         self.waiting_with_claim.fetch_add(claims, Ordering::Relaxed);
-        let mut lock = self.lock.lock();
+        let mut lock = (claims > 0)
+            .then(|| self.lock_unless_held_up(when_held_up))
+            .flatten()
+            .unwrap_or_else(|| self.lock.lock());
         let ahead = self.waiting_with_claim.fetch_sub(claims, Ordering::Relaxed);
         let until = self.claims_served.fetch_add(claims, Ordering::Relaxed) + ahead;
         while claims == 0 && self.claims_served.load(Ordering::Relaxed) < until {
             MutexGuard::unlocked_fair(&mut lock, std::thread::yield_now);
         }
+        self.does_holder_give_way.store(gives_way, Ordering::Relaxed);
         lock
+    }
+
+    fn lock_unless_held_up(&self, when_held_up: impl FnOnce()) -> Option<CommitLock<'_>> {
+        loop {
+            match self.lock.try_lock_for(HELD_UP_AFTER) {
+                None if self.does_holder_give_way.load(Ordering::Relaxed) => {}
+                None => break when_held_up(),
+                lock => return lock,
+            }
+        }
+        None
     }
 
     /// Takes the lock, and waits until no group is left. The current view is then the caller's to replace.
     pub fn pause(&self) -> CommitLock<'_> {
-        let lock = self.lock_after_revocations();
+        let lock = self.lock_after_revocations(false, || ());
         self.wait_until_visible();
         lock
     }
@@ -147,6 +168,12 @@ impl Group {
 impl Store {
     pub(crate) fn right_of_way(&self) -> &Arc<RightOfWay> {
         &self.commits.right_of_way
+    }
+
+    /// How many wait for the commit lock.
+    #[cfg(feature = "internals")]
+    pub fn waiting_commits(&self) -> usize {
+        self.commits.waiting.load(Ordering::Relaxed)
     }
 
     /// Waits for a group's `outcome`. It calls `write`, unless another of the group's callers calls its own.
@@ -320,11 +347,11 @@ mod tests {
     fn a_revocation_gets_the_lock_ahead_of_commits_that_have_waited_longer() {
         let (commits, order) = (&Commits::default(), &Mutex::new(Vec::new()));
         thread::scope(|scope| {
-            let held = commits.lock();
+            let held = commits.lock(false, || ());
             for (waiting, is_revocation) in (1..).zip([false, false, true]) {
                 scope.spawn(move || {
                     let _claim = is_revocation.then(|| commits.right_of_way.claim());
-                    let _lock = commits.lock();
+                    let _lock = commits.lock(false, || ());
                     order.lock().push(is_revocation);
                 });
                 let counts =

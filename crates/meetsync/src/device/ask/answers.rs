@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::settling::Settled;
 use crate::device::{Device, Error};
 use crate::fact::{Key, Scope};
 use crate::freshness::{Answer, AnswerContext, Staleness};
@@ -97,7 +98,8 @@ impl Device {
         Ok((context.trust, why))
     }
 
-    /// Puts an app's question about `key` or `team`. If it is refused, it is put again with the team words of their scopes.
+    /// Puts an app's question about `key` or `team`. It waits for a revocation that is ahead of its commit only if it would
+    /// otherwise be refused.
     pub(super) fn ask<'d, T>(
         &'d self,
         key: Option<&Key>,
@@ -105,6 +107,23 @@ impl Device {
         mut question: impl FnMut(&AnswerContext<'d>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let settled = self.settled()?;
+        match self.ask_in(&settled, key, team, &mut question) {
+            Err(Error::Stale(_)) if settled.is_any_ahead() => {
+                self.0.ledger.settle_ahead()?;
+                self.ask_in(&self.settled()?, key, team, question)
+            }
+            answer => answer,
+        }
+    }
+
+    /// If it is refused, it is put again with the team words of the scopes of `key` and `team`.
+    fn ask_in<'d, T>(
+        &self,
+        settled: &Settled<'d>,
+        key: Option<&Key>,
+        team: Option<&Scope>,
+        mut question: impl FnMut(&AnswerContext<'d>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let _reading = work::OnlyReading::begin();
         // What the device itself signs needs no bulletin, but an app's question may.
         let context_for =
@@ -129,6 +148,8 @@ impl Device {
 
     /// Fails if the device may answer nothing at all.
     pub(in crate::device) fn answer_context(&self) -> Result<AnswerContext<'_>, Error> {
+        self.check_process()?;
+        self.0.ledger.settle_ahead()?;
         self.settled()?.context(&[])
     }
 }

@@ -4,7 +4,7 @@
 use crate::device::{Device, Error};
 use crate::fact::Scope;
 use crate::freshness::{Agreements, AnswerContext, Staleness};
-use crate::revocations::{Doubts, SecondWord};
+use crate::revocations::{Ahead, Doubts, SecondWord};
 use crate::store::Subtree;
 use crate::trust::Trust;
 
@@ -16,10 +16,13 @@ pub(super) struct Settled<'d> {
     was_caught_up: bool,
     doubted: Subtree,
     declined: Doubts,
+    ahead: Ahead,
     trust: Trust<'d>,
 }
 
 impl Device {
+    /// The revocations that are ahead of their commit are left so, and their keys are doubted.
+    ///
     /// The verdicts are read last, so they hold all that the other parts speak of.
     pub(super) fn settled(&self) -> Result<Settled<'_>, Error> {
         self.check_process()?;
@@ -29,13 +32,15 @@ impl Device {
         let agreements = self.0.agreements.lock().clone();
         // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
         let (was_caught_up, doubted) = self.store().catching_up();
+        let ahead = ledger.ahead();
         // The same goes for the doubts, of which a device that is not well yet may get more.
         ledger.home.try_to_get_well(ledger, &self.store().view()?);
-        let (was_well, declined) = (ledger.check_home(&self.store().view()?), ledger.doubts());
+        let (was_well, declined) =
+            (ledger.check_home(&self.store().view()?), ledger.doubts().with(ahead.keys()));
         let trust = self.settled_trust()?;
         was_well?;
         let doubted = doubted.unwrap_or_default();
-        Ok(Settled { device: self, second_word, agreements, was_caught_up, doubted, declined, trust })
+        Ok(Settled { device: self, second_word, agreements, was_caught_up, doubted, declined, ahead, trust })
     }
 
     /// The verdicts, once the pending facts and the remnants that are due have been taken in.
@@ -43,7 +48,7 @@ impl Device {
         self.check_process()?;
         self.store().check_sectors_before_answer(&**self.clock())?;
         loop {
-            let trust = self.0.ledger.once_released(|| self.trust())??;
+            let trust = self.0.ledger.once_released(|| self.stored_trust())??;
             if self.0.ledger.settle_remnants(trust.view())? {
                 return Ok(trust);
             }
@@ -52,6 +57,10 @@ impl Device {
 }
 
 impl<'d> Settled<'d> {
+    pub fn is_any_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
     pub fn has_team_words(&self) -> bool {
         !self.agreements.team_words.is_empty()
     }
@@ -81,6 +90,7 @@ impl<'d> Settled<'d> {
             is_only_briefed: !self.was_caught_up,
             has_lost_past: matches!(self.second_word, SecondWord::AwaitedOnSnapshot(_)),
             declined: self.declined.clone(),
+            ahead: self.ahead.clone(),
             ledger: &device.0.ledger,
         };
         if self.second_word != SecondWord::Had {

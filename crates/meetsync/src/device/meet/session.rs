@@ -67,7 +67,7 @@ impl Device {
 
     fn new_meeting(&self, side: Side, secret: Option<&MembersSecret>) -> Result<Meeting, Error> {
         // A store that may have lost revocations could let a thief in.
-        let unusable = match self.trust() {
+        let unusable = match self.stored_trust() {
             Err(Error::Disk(DiskError::Damaged(what))) => Some(StoreError::Damaged(what)),
             Err(Error::Disk(DiskError::Io(error))) => Some(StoreError::Io(error)),
             trust => trust.map(|_| None)?,

@@ -57,6 +57,12 @@ impl Doubts {
         self.0.iter().flatten().copied().collect()
     }
 
+    /// These and further `keys`.
+    pub fn with(mut self, keys: impl Iterator<Item = Key>) -> Self {
+        keys.for_each(|key| _ = Arc::make_mut(&mut self.0).insert(name_of(&key)));
+        self
+    }
+
     pub fn has(&self, name: &Name) -> bool {
         self.0.contains(name)
     }

@@ -86,6 +86,7 @@ impl Home {
         let is_fair = !is_low || contents.charged() > contents.room(REVOCATIONS) / 8 * 3;
         let (records, is_due) = (contents.records().to_vec(), is_worth_emptying(contents) && is_fair);
         let least = contents.room(REVOCATIONS) / EMPTIED_AT / 2;
+        let is_any_ahead = !self.ahead().is_empty();
         drop(state);
         // It waits for a commit that has brought some home, and has yet to put them in force.
         let view = store.settled_view()?;
@@ -98,7 +99,7 @@ impl Home {
         if !host.is_copied(&view)? {
             return Ok(false);
         }
-        let has_all = self.check(host, &view).is_ok() && self.unapplied.lock().is_empty();
+        let has_all = !is_any_ahead && self.check(host, &view).is_ok() && self.unapplied.lock().is_empty();
         let staying = self.what_must_stay(host, &view, &records, is_due.then_some(least));
         let is_all_copied = host.is_copied(&store.view()?)?;
 

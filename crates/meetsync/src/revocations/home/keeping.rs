@@ -18,7 +18,7 @@ const WORTH_MERGING: u64 = 64;
 
 impl State {
     /// Adds all of them, or none.
-    fn insert_all(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
+    pub(super) fn insert_all(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
         let before = self.contents.counts();
         let fits = self.contents.insert_all(new);
         self.copies.note_added(before, &self.contents);

@@ -2,12 +2,13 @@
 //!
 //! It is a file in each of the two folders (`copies`), with room allocated ahead and shared down the tree (`contents`).
 //! What is durable there (`keeping`) is put in force in memory (`applying`), so it is in the index and the sums although
-//! the log may be full. Maintenance has the log follow, and empties the home (`draining`).
+//! the log may be full. While the commit lock is held up, it counts even before that (`ahead`). Maintenance has the log follow, and empties the home (`draining`).
 //!
 //! Of a revocation that has no room it keeps the key's name. Such a key is doubted (`doubts`), and so is one whose
 //! revocation the store cannot take. A device is **well** once every key in its home is revoked or doubted. Until then it
 //! answers nothing. `journal/decisions/home.md` has the reasons.
 
+mod ahead;
 mod applying;
 mod contents;
 mod copies;
@@ -26,6 +27,7 @@ use super::{HomeRecord, Origin, Seals};
 use crate::fact::{Fact, Key, NetworkId, Verified, VerifyError};
 use crate::platform::{Clock, Disk, Job, beside};
 use crate::store::{Generation, Result, Store, StoreError, View};
+pub(crate) use ahead::Ahead;
 use contents::Contents;
 pub(super) use contents::carrier_of;
 pub(crate) use contents::{STRANGER, Stake};
@@ -71,6 +73,8 @@ pub(crate) struct Home {
     /// Every file has all the records.
     is_whole: AtomicBool,
     doubts: Mutex<Doubts>,
+    /// It grows only while `state` is held.
+    ahead: Mutex<Ahead>,
     places: Mutex<Option<Places>>,
     /// What the store could not take, each with the record that has it.
     unapplied: Mutex<Vec<(Fact, HomeRecord)>>,
@@ -112,6 +116,7 @@ impl Home {
             is_alarm,
             is_whole,
             doubts,
+            ahead: Mutex::default(),
             places,
             unapplied,
             applied_in,

@@ -131,7 +131,7 @@ impl Depot {
             device.ledger().deliver(&groups, || ()).is_ok_and(|done| done[0].obstacle.is_none())
         });
         let store = self.device.ledger().store();
-        while store.begin_shared_write().unwrap().get(&fact.id()).unwrap().is_none() {
+        while store.begin_shared_write(|| ()).unwrap().get(&fact.id()).unwrap().is_none() {
             thread::yield_now();
         }
         thread

@@ -1,3 +1,4 @@
+mod ahead;
 mod bad_disks;
 mod ballast;
 mod compaction;

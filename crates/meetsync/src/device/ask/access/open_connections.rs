@@ -13,7 +13,8 @@ impl Device {
     pub fn must_disconnect(&self, key: &Key) -> Result<bool, Error> {
         self.check_process()?;
         // Read before the store, so that a revocation which is stored meanwhile is found in either.
-        let unstored = self.0.ledger.doubts();
+        let ahead = self.0.ledger.ahead();
+        let unstored = self.0.ledger.doubts().with(ahead.keys());
         if unstored.is_on(&[*key]) {
             return Ok(true);
         }

@@ -1,0 +1,112 @@
+//! A peer's revocations that are in force **ahead** of their commit, since another has the commit lock for long.
+//! `journal/decisions/ahead-of-a-commit.md` has the reasons.
+//!
+//! They are durable in both files of the home, but no view has them. A verdict on such a key is no, and the key is doubted
+//! in all other answers. Whatever else reads the store for an app or a peer **settles** them first: it commits them itself,
+//! and so waits for the lock as they do.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use itertools::Itertools;
+
+use super::{Home, HomeHost, Stake};
+use crate::fact::{Fact, Key};
+use crate::platform::work;
+use crate::revocations::{HomeRecord, Origin};
+use crate::store::Result;
+
+/// Take them before the view: one leaves them once a later view has it, or the device is no longer well.
+#[derive(Clone, Default)]
+pub(crate) struct Ahead(Arc<Vec<(Fact, HomeRecord)>>);
+
+impl Ahead {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn revocations(&self) -> impl Iterator<Item = &Fact> {
+        self.0.iter().map(|(fact, _)| fact)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.revocations().filter_map(Fact::revoked_key)
+    }
+
+    pub fn is_on(&self, chain: &[Key]) -> bool {
+        self.keys().any(|key| chain.contains(&key))
+    }
+}
+
+impl Home {
+    pub(crate) fn ahead(&self) -> Ahead {
+        self.ahead.lock().clone()
+    }
+
+    /// Puts in force those of some verified and valid `revocations` whose keys are trusted, if the home has room for all.
+    /// The caller then commits them, and [settles](Self::settle_ahead) whatever becomes of that.
+    pub(crate) fn bring_ahead<'f>(
+        &self,
+        host: &impl HomeHost,
+        revocations: impl Iterator<Item = &'f Fact>,
+    ) -> Result<()> {
+        let (store, mut facts, mut new) = (host.store(), Vec::new(), Vec::new());
+        let view = store.view()?;
+        for (key, fact) in
+            revocations.filter_map(|it| Some((it.revoked_key()?, it))).unique_by(|(key, _)| *key)
+        {
+            if !view.is_revoked(&key)?
+                && let stake @ Stake::Trusted(_) = Stake::of(&view, &key)?
+            {
+                facts.push(fact.clone());
+                new.push((HomeRecord::of(Origin::Committed(view.durable_end()), fact), stake));
+            }
+        }
+        if new.is_empty() || !self.is_whole.load(Ordering::Acquire) || store.is_low_on_space() {
+            return Ok(());
+        }
+        let mut state = self.state.lock();
+        if state.copies.len() < 2 || !state.insert_all(&new) {
+            return Ok(());
+        }
+        let ((copies, ()), records) =
+            (self.save_and_seal(host, &mut state, || ()), new.into_iter().map(|it| it.0));
+        if copies < 2 {
+            self.fall_ill(&mut state, records);
+            self.mend_soon();
+        } else {
+            Arc::make_mut(&mut self.ahead.lock().0).extend(facts.into_iter().zip(records));
+        }
+        drop(state);
+        store.notify();
+        host.seals().finish();
+        Ok(())
+    }
+
+    /// Returns once the store has all that were ahead at the call. If it cannot take them, the device is not well.
+    pub(crate) fn settle_ahead(&self, host: &impl HomeHost) -> Result<()> {
+        let Ahead(ahead) = self.ahead();
+        if ahead.is_empty() {
+            return Ok(());
+        }
+        work::check_may_read()?;
+        let (store, _claim) = (host.store(), host.store().right_of_way().claim());
+        let is_stored = |key| store.view().and_then(|view| view.is_revoked(&key)).unwrap_or(false);
+        let lacking = ahead
+            .iter()
+            .filter(|(fact, _)| !fact.revoked_key().is_some_and(is_stored))
+            .cloned()
+            .collect_vec();
+        let has_failed = !lacking.is_empty() && host.commit_records(&lacking, 2).is_err();
+        if has_failed {
+            self.fall_ill(&mut self.state.lock(), lacking.into_iter().map(|(_, record)| record));
+        }
+        Arc::make_mut(&mut self.ahead.lock().0).retain(|it| !ahead.contains(it));
+        self.mend_soon();
+        if has_failed {
+            _ = self.apply(host);
+        }
+        store.notify();
+        Ok(())
+    }
+}
