@@ -136,6 +136,11 @@ impl Replacement {
         self.failure.get().is_some()
     }
 
+    /// The file that it has replaced. After a failure there is none, since its room may be needed.
+    pub fn old_file(&self) -> Option<Arc<dyn File>> {
+        self.old.as_ref().filter(|_| !self.has_failed()).map(|(_, file)| file.clone())
+    }
+
     pub fn sync_bytes(&self) {
         self.step(|file| file.sync());
     }

@@ -84,7 +84,7 @@ impl Seals {
             second_disk,
             is_never_restored,
             may_spawn,
-            writing: Writing { is_copy, second: None }.into(),
+            writing: Writing { is_copy, second: None, spoilt: None }.into(),
             clock,
             retry_at: Mutex::default(),
             second_word: SecondWord::at_start(is_vouched_for, provided_by).into(),

@@ -3,12 +3,14 @@
 //! One round would not do. If both were replaced before either old one was spoilt, a kill would leave a backup of hard
 //! links intact. If one were spoilt before its successor's name is durable, a power loss would make its folder look like a copy.
 
+use std::sync::Arc;
+
 use parking_lot::MutexGuard;
 
 use super::Seals;
 use super::file::Replacement;
 use super::retrying::{OF_COPY, OF_STORE};
-use crate::platform::{Job, beside};
+use crate::platform::{File, Job, beside};
 use crate::store::Store;
 
 /// Locked while a seal is written.
@@ -18,6 +20,8 @@ pub(super) struct Writing {
     pub is_copy: bool,
     /// The second seal, between the two rounds.
     pub second: Option<Replacement>,
+    /// The store's spoilt seal, until then too. Closing it frees its block, which can wait for the disk.
+    pub spoilt: Option<Arc<dyn File>>,
 }
 
 impl Seals {
@@ -45,6 +49,7 @@ impl Seals {
         }
         jobs.extend(second.as_ref().map(|second| Box::new(|| second.sync_bytes()) as Job));
         let result = beside(self.may_spawn, jobs, main);
+        writing.spoilt = first.old_file();
         self.note_renewal(OF_STORE, first.retire_old());
         writing.second = second;
         result
@@ -74,6 +79,7 @@ impl Seals {
         jobs: Vec<Job>,
         main: impl FnOnce() -> T,
     ) -> T {
+        writing.spoilt = None;
         let Some(second) = writing.second.take() else { return beside(may_spawn, jobs, main) };
         second.rename();
         let mut jobs: Vec<Job> = jobs;

@@ -1,11 +1,15 @@
 //! Many revocations at once, and one among many, cross in few round trips.
 
+use std::sync::{Arc, mpsc};
+
 use itertools::Itertools;
 use meetsync::Outcome;
 use meetsync::fact::{Fact, Role};
-use meetsync_testkit::link::both_ways;
+use meetsync::meeting::Job;
+use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::{count_held, is_revoked};
 use meetsync_testkit::{Member, Network};
+use parking_lot::Mutex;
 
 /// New devices of all teams in turn: their enrollments and their revocations.
 pub fn lost_devices(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
@@ -87,4 +91,28 @@ fn an_old_members_revocation_is_not_hidden_by_its_own_admins_flood() {
         let meeting = net.meet_until(dialer, listener, 1.0, || is_revoked(&taker, member));
         meeting.assert_reached_within(2.0);
     });
+}
+
+#[test]
+fn the_reply_leaves_once_the_peers_news_is_in_force_and_before_its_commit_has_ended() {
+    let net = Network::new();
+    let (enrollments, revocations) = lost_devices(&net, 13);
+    let (ones, others) = revocations.split_at(12);
+    let [carrier, peer] = [(3, ones), (20, others)]
+        .map(|(team, news)| net.device(&net.teams[team][3], &[&enrollments, news].concat()));
+    let [mut dialer, mut listener] = sessions([&carrier, &peer]);
+    let worker = dialer.worker();
+    listener.receive(&dialer.transmit().unwrap());
+    dialer.receive(&std::iter::from_fn(|| listener.transmit()).concat());
+    let sent = move || {
+        while dialer.transmit().is_some() {}
+        dialer.report().facts_sent
+    };
+    // Listeners hear of a commit of revocations between its two rounds of syncs.
+    let (sent, (tell, told)) = (Arc::new(Mutex::new(sent)), mpsc::channel());
+    assert_eq!(sent.lock()(), 0, "the peer's news may cut off what the reply would send");
+    let at_change = Arc::downgrade(&sent);
+    carrier.on_change(move || _ = tell.send(at_change.upgrade().and_then(|sent| Some(sent.try_lock()?()))));
+    assert!(worker.work_on(Job::CommitPushed));
+    assert!(told.recv().unwrap() >= Some(7));
 }
