@@ -58,6 +58,8 @@ pub struct Worst {
     pub scored: Scored,
     /// For each climber: the worst of its random shapes, and where it climbed to.
     pub climbs: Vec<[Option<Finding>; 2]>,
+    /// The same by what a climber maximises: whether it is a breach, and its height less the price of its parts.
+    pub harms: Vec<[(bool, f64); 2]>,
     /// The worst breach of each other contract that was seen on the way.
     pub other_breaches: Vec<(Finding, Case)>,
 }
@@ -122,8 +124,9 @@ impl Search {
         for (finding, case) in climbers.iter().flat_map(|climber| &climber.breaches) {
             keep_if_worst(&mut other_breaches, *finding, case);
         }
+        let harms = climbs.iter().map(|ends| ends.each_ref().map(|end| end.harm(objective))).collect();
         let climbs = climbs.iter().map(|ends| ends.each_ref().map(|end| end.finding(objective))).collect();
-        Ok(Worst { scored, climbs, other_breaches })
+        Ok(Worst { scored, climbs, harms, other_breaches })
     }
 
     /// Takes out, in one pass, whatever does not add to the harm, so that a person can see what does.

@@ -77,7 +77,9 @@ fn a_search_climbs_and_its_worst_case_replays_from_json() {
     let worst = search(&runner);
     let gains: Vec<f64> =
         worst.climbs.iter().map(|[from, to]| to.unwrap().value - from.unwrap().value).collect();
-    assert!(gains.iter().all(|gain| *gain >= 0.0) && gains.iter().any(|gain| *gain > 0.0), "{gains:?}");
+    assert!(gains.iter().any(|gain| *gain > 0.0), "{gains:?}");
+    // A climber may give up a little height to be rid of an idle thief.
+    assert!(worst.harms.iter().all(|[from, to]| to >= from), "{:?}", worst.harms);
     assert_eq!(search(&runner), worst, "the caches changed a result");
 
     let saved = serde_json::to_string(&worst.scored.case).unwrap();
