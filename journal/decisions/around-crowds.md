@@ -70,6 +70,14 @@ The saved floods keep their limits. A short search of the two objectives for oth
 
 Not measured: 200 keys with a peer of 0.2.0, and the processor time that the ranks add to a meeting or to a flood's commits.
 
+### Much heavier siblings do not count
+
+Two patient thieves made a crowd of their region, and its honest revocations then weighed as much as theirs. A child's weight at its parent's level now counts only the siblings that weigh at most four times as much as it does.
+A thief gains nothing by that: a fresh team beside its own heavy ones is as light as one under a coordinator who has not flooded yet.
+
+Beside 30 thieves who enrolled long before, with 40 shared keys each, one key now takes 0.73 in place of 1.64. With 10 keys apart, 200 take 3.95 in place of 14.21. Those figures include [the filter](filter-of-the-tally.md).
+The rows of 30 thieves with one key each, and of 100 thieves, are unchanged.
+
 ## What failed, and wrong guesses
 
 | guess | what happened |

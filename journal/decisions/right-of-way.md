@@ -7,6 +7,7 @@ The row `busy` of `scripts/speed meetings` measures it: one key, to or from a de
 The limit is 0.54 round trips, and the target for the slowest 1% is 1.2.
 
 **The target is missed.** The processor was the wrong guess for that row. Its bottleneck is the commit lock, which one import holds for the whole of its one commit.
+A revocation now [goes ahead of that commit](ahead-of-a-commit.md).
 
 ## What was built
 

@@ -12,3 +12,4 @@ Each entry is a design that was modelled or built, and why it is not in the prod
 | [anchor](anchor.md) | A stamp outside the backup is less safe on plain Linux than the rules for witnesses |
 | [bulletin-chain](bulletin-chain.md) | An hourly chain of bulletins arrives slowly, and one lost link ends it |
 | [origins-and-closings](origins-and-closings.md) | Revocations that stay filed under a fallen chain arm thieves, and five smaller changes end no case |
+| [dated-first-flight](dated-first-flight.md) | A long first flight for recent calls only would show an outsider the offset of the clock |

@@ -103,8 +103,7 @@ fn nor_does_one_thief_whose_crowd_gets_a_second_sketch() {
 fn thieves_gain_little_from_enrolling_early_and_revoking_one_key_at_a_time() {
     let flood = |thieves| Flood { junk: Junk::EnrolledLongBefore, thieves, shared: 40, apart: 1 };
     assert_within(flood(8), &[(1, 0.8)]);
-    // Ten coordinators with 40 keys each are not much heavier than an honest region that has thieves in it.
-    assert_within(flood(30), &[(1, 1.8), (25, 2.2)]);
+    assert_within(flood(30), &[(1, 0.8), (25, 2.2)]);
 }
 
 #[test]
