@@ -910,7 +910,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
 | [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | open (stall) |
 | [9600](bug-9600-a-worker-drops-facts-and-answers-go-on.md) | A worker dropped facts unread, and old agreements went on answering | fixed |
-| [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | open (stall) |
+| [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
 
 <!-- to here -->

@@ -1,8 +1,8 @@
 # Bug 9601: three seeds in which the simulator blames a due refusal
 
-Status: open (stall). It takes a witness that has had a gap, or a subkey that fills its subtree. The device then refuses as designed, until its next meeting, but three seeds of the simulator fail. No answer is wrong. Let the device meet a witness again.
+Status: fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong.
 
-**Found by** [an independent check](../checks/check-of-the-roster-names-and-accounts.md#the-simulator). Each cause below was shown by a trace, and each seed passes with [the patch](bug-9601-three-corrections.patch). The patch changes judges, so it waits for a second reader. No other seeds were run with it.
+**Found by** [an independent check](../checks/check-of-the-roster-names-and-accounts.md#the-simulator). Each cause below was shown by a trace, and each seed passed with its correction. A second reader accepted the three corrections, and [a later check](../checks/check-of-lean-and-the-stream.md#the-simulator) ran fresh seeds and the planted bugs with them.
 
 | seed | what happens | why the device is right | the correction |
 | --- | --- | --- | --- |
@@ -12,4 +12,4 @@ Status: open (stall). It takes a witness that has had a gap, or a subkey that fi
 
 **Wrong guesses.** For 910043 they were a disk that was put back, and two meetings that overlap. For 8707027, the status does not show the gap, since it names an awaited roster first.
 
-**Tests.** The last three in `meetsync-sim/tests/sim/open_seeds.rs` are marked. A change of the meeting may give a seed another story, which then shows nothing.
+**Tests.** The last three in `meetsync-sim/tests/sim/open_seeds.rs` have the seeds. A change of the meeting may give a seed another story, which then shows nothing.

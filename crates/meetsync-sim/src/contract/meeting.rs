@@ -35,6 +35,8 @@ pub(super) struct Met {
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
     pub is_whole: Cell<bool>,
+    /// It has reported it as complete, whatever trouble the peer has had.
+    pub is_complete: Cell<bool>,
     /// The peer lies, and has taken back some of its word.
     pub is_recanted: Cell<bool>,
     /// The device has reported a refusal, or a fault of its disk.
@@ -74,6 +76,7 @@ impl Encounter {
                 is_honest,
                 may_count: false.into(),
                 is_whole: false.into(),
+                is_complete: false.into(),
                 is_recanted: false.into(),
                 is_refused: false.into(),
                 blames_disk: false.into(),
@@ -119,6 +122,7 @@ impl Encounter {
             record.declined_in(met);
         }
         met.is_refused.set(report.outcome == Outcome::Refused);
+        met.is_complete.set(report.outcome == Outcome::Complete);
         met.is_whole.set(
             met.is_honest
                 && report.outcome == Outcome::Complete

@@ -87,7 +87,7 @@ impl Record {
     }
 
     /// A key that was called revoked is refused until a later meeting is whole. A witness that lacks a roster spoils only
-    /// that meeting. Neither counts beyond the period.
+    /// that meeting, and its own earlier ones if that is complete. Neither counts beyond the period.
     fn is_warned(&self, question: &Question, named: Option<Key>) -> bool {
         let lacks = |met: &Rc<Met>| met.warnings.borrow().lack_roster(&self.held, question);
         let calls_revoked = |met: &Rc<Met>| {
@@ -97,7 +97,11 @@ impl Record {
         };
         let is_recent = |met: &&Rc<Met>| self.time.now() <= met.last_call.get() + self.terms.period;
         let mut recent = self.meetings.iter().filter(is_recent);
-        recent.any(|met| calls_revoked(met) || (lacks(met) && self.whole_meetings().all(lacks)))
+        let is_outdated = |old: &Rc<Met>| {
+            let is_later = |new: &&Rc<Met>| new.peer == old.peer && new.began >= old.began;
+            lacks(old) || self.meetings.iter().filter(is_later).any(|new| new.is_complete.get() && lacks(new))
+        };
+        recent.any(|met| calls_revoked(met) || (lacks(met) && self.whole_meetings().all(is_outdated)))
     }
 
     fn names_full_subtree(&self, error: &Error) -> bool {
@@ -107,9 +111,15 @@ impl Record {
             Error::Stale(Staleness::FactAwaited { .. }) => (Level::Full, None),
             _ => return false,
         };
-        let keys = self.held.valid.values().filter_map(|fact| Some(fact.as_enrollment()?.key));
-        let chains = keys.flat_map(|key| self.held.member_chains(key));
+        // The subtree's own enrollment may have been declined with the rest.
+        let offered = self.offers.iter().map(|met| met.peer_holds.borrow().clone());
+        let models = offered.chain([self.held.clone()]).unique_by(Rc::as_ptr).collect_vec();
+        let chains = models.iter().flat_map(|model| {
+            let keys = model.valid.values().filter_map(|fact| Some(fact.as_enrollment()?.key));
+            keys.flat_map(|key| model.grants_of(key).map(move |grant| grant.chain_to(key)))
+        });
         chains
+            .unique()
             .filter(|chain| named.is_none_or(|key| chain.contains(&key)))
             .any(|chain| self.has_reached(level, &chain))
     }

@@ -249,11 +249,17 @@ impl Fleet {
         Ok(waits)
     }
 
-    fn changes(&self) -> Vec<Option<(u64, bool)>> {
-        self.phones
-            .iter()
-            .map(|phone| phone.status().map(|status| (status.facts, status.confirmed)))
-            .collect()
+    /// A neighbour hears that a gap has closed only in its next meeting.
+    fn changes(&self) -> Vec<Option<(u64, bool, bool)>> {
+        let state = |phone: &Phone| {
+            let (status, device) = (phone.status()?, phone.device.as_ref()?);
+            let is_missed = |team| {
+                use meetsync::{Error, Staleness};
+                matches!(device.roster(&scope(team)), Err(Error::Stale(Staleness::FactsMissed { .. })))
+            };
+            Some((status.facts, status.confirmed, SCOPES.into_iter().any(is_missed)))
+        };
+        self.phones.iter().map(state).collect()
     }
 }
 
