@@ -215,7 +215,7 @@ impl SortedTable {
         const WORTH_KEEPING: usize = 16;
         // Most ranges are short, and adding their entries is cheaper than reading a sketch's running totals.
         const SHORT: usize = 96;
-        if let Some(known) = self.source.sum(&range.name).and_then(|bytes| S::from_bytes(&bytes)) {
+        if let Some(known) = self.cached_sum(&range.name) {
             sum.add(&known);
             return Ok(());
         }
@@ -241,10 +241,8 @@ impl SortedTable {
     }
 
     /// `None` if it takes fewer steps to add up the entries.
-    fn sum_by_totals<S: Sum>(
-        &self,
-        &SummedRange { start, end, empty, .. }: &SummedRange<S>,
-    ) -> Result<Option<S>> {
+    fn sum_by_totals<S: Sum>(&self, range: &SummedRange<S>) -> Result<Option<S>> {
+        let (start, end, empty) = (range.start, range.end, &range.empty);
         let [from, to] =
             [start, end].map(|key| self.running_total::<Counts>(key).map(|(_, counts)| counts.entries));
         let (from, to) = (from?, to?);
@@ -253,9 +251,22 @@ impl SortedTable {
             return Ok(None);
         }
         let mut sum = empty.clone();
-        sum.add(&self.before(end, to, empty)?);
-        sum.subtract(&self.before(start, from, empty)?);
+        // Spans are cut between the same subtrees again and again, and one's end is the start of the next.
+        for (key, count, combine) in [(end, to, S::add as fn(&mut S, &S)), (start, from, S::subtract)] {
+            let name = sum_name::<S>(range.size, &[], key);
+            let before = match self.cached_sum(&name) {
+                Some(known) => known,
+                None => {
+                    self.before(key, count, empty).inspect(|it| self.source.keep_sum(&name, it.to_bytes()))?
+                }
+            };
+            combine(&mut sum, &before);
+        }
         Ok(Some(sum))
+    }
+
+    fn cached_sum<S: Sum>(&self, name: &SumName) -> Option<S> {
+        S::from_bytes(&self.source.sum(name)?)
     }
 
     /// The sum of all the entries before `key`, of which there are at most `count`. It starts from the nearer
@@ -264,8 +275,9 @@ impl SortedTable {
         let mut edge = empty.clone();
         let [behind, ahead] = steps_to_totals::<S>(count);
         if count > MAX_ENTRIES_WITHOUT_TOTALS && ahead <= behind {
-            let (next, mut sum) = self.running_total::<S>(key)?;
+            let ((next, total), mut sum) = (self.running_total::<S>(key)?, empty.clone());
             self.insert_range(&mut edge, key, &next)?;
+            sum.add(&total);
             sum.subtract(&edge);
             return Ok(sum);
         }
@@ -308,16 +320,21 @@ impl SortedTable {
 pub struct SummedRange<'a, S> {
     start: &'a [u8],
     end: &'a [u8],
-    empty: &'a S,
+    empty: S,
+    size: usize,
     name: SumName,
 }
 
 impl<'a, S: Sum> SummedRange<'a, S> {
-    pub fn new(start: &'a [u8], end: &'a [u8], empty: &'a S) -> Self {
-        let numbers = [S::TREE, empty.size(), start.len()].map(usize::to_le_bytes);
-        let name = blake3::Hasher::new().update(numbers.as_flattened()).update(start).update(end).finalize();
-        Self { start, end, empty, name: name.into() }
+    pub fn new(start: &'a [u8], end: &'a [u8], empty: &S) -> Self {
+        let (empty, size) = empty.rounded_up();
+        Self { start, end, empty, size, name: sum_name::<S>(size, start, end) }
     }
+}
+
+fn sum_name<S: Sum>(size: usize, start: &[u8], end: &[u8]) -> SumName {
+    let numbers = [S::TREE, size, start.len()].map(usize::to_le_bytes);
+    blake3::Hasher::new().update(numbers.as_flattened()).update(start).update(end).finalize().into()
 }
 
 /// How many entries lie between the running total of [`Counts`] at `count` and the nearest totals of `S`,

@@ -3,16 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
 use super::block::{BlockReader, BlockWriter};
 use super::blocks::{BlockSink, BlockSource};
+use super::entry::{ItemState, Posting};
 use super::key::{IndexKey, Payload};
 use super::schema::Keyspace;
 use super::tree::{Cursor, Tree, TreeWriter};
 use super::{Index, ReadContext};
+use crate::fact::FactId;
 use crate::platform::{Disk, MemoryDisk};
+use crate::store::address::Span;
+use crate::store::sums::{Counts, Digest, Sketch, Sum};
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -177,6 +182,35 @@ proptest! {
                 scan.advance().unwrap();
             }
             prop_assert_eq!(scan.entry(), None);
+        }
+    }
+}
+
+/// Sketches of many sizes over ranges that share their ends. There are more than the cache holds, and each comes twice.
+#[test]
+fn a_cached_sum_is_the_sum_of_its_range() {
+    let (disk, context) = (MemoryDisk::default(), ReadContext::new(Arc::default()));
+    let mut in_memory = Index::default();
+    for at in 0..20_000u64 {
+        let id = FactId::of(&at.to_le_bytes());
+        let posting = Posting { id, state: ItemState::Live, cost: 1, at };
+        in_memory.insert(posting.entry(&[&[3][..], &id.0].concat()), at);
+    }
+    let on_disk = Index::of([in_memory.write_table(&disk, 0, context, &Default::default()).unwrap()]);
+    fn compare<S: Sum + PartialEq>(both: [&Index; 2], span: &Span, empty: S) {
+        let [expected, first, second] = [both[0], both[1], both[1]].map(|index| {
+            let mut sum = empty.clone();
+            index.add_to(&mut sum, span, &empty).unwrap();
+            sum
+        });
+        assert!(first == expected && second == expected);
+    }
+    for [start, end] in [0, 1, 2, 90, 200, 255].into_iter().array_combinations() {
+        let (both, span) = ([&in_memory, &on_disk], vec![3, start]..vec![3, end]);
+        compare(both, &span, Counts::default());
+        compare(both, &span, Digest::default());
+        for cells in [0, 40, 64, 65, 1000, 600, 2048] {
+            compare(both, &span, Sketch::empty(cells));
         }
     }
 }

@@ -32,9 +32,9 @@ pub trait Sum: Clone {
     /// Picks this kind of sum out of `totals`.
     fn of(totals: &Totals) -> &Self;
 
-    /// Tells apart the sums of one kind that cannot stand in for each other.
-    fn size(&self) -> usize {
-        0
+    /// For an empty sum: one that can be added to it, of one of a few sizes, and that size. So a cached sum serves many.
+    fn rounded_up(&self) -> (Self, usize) {
+        (self.clone(), 0)
     }
 
     /// Adds one entry of the index.

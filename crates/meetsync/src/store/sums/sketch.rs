@@ -148,8 +148,9 @@ impl Sum for Sketch {
         self.insert(id);
     }
 
-    fn size(&self) -> usize {
-        self.cells()
+    fn rounded_up(&self) -> (Self, usize) {
+        let cells = self.cells().next_power_of_two();
+        (Self::empty(cells), cells)
     }
 
     fn post_all(&mut self, postings: impl Iterator<Item = Posting>) {
