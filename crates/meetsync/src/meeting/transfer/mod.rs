@@ -26,8 +26,9 @@ mod unpacking;
 pub(super) mod unsought;
 mod window;
 
-use std::collections::HashSet;
 use std::hash::Hash;
+
+use hashbrown::HashSet;
 
 pub use attempt::ItemRef;
 pub use inbox::Inbox;
@@ -37,7 +38,7 @@ pub use pipeline::{Job, Pipeline};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 
-fn memory_of<T, S>(set: &HashSet<T, S>) -> usize {
+fn memory_of<T>(set: &HashSet<T>) -> usize {
     set.capacity() * (size_of::<T>() + 1) * 8 / 7
 }
 
