@@ -37,7 +37,7 @@ As landed, none was cut for memory. Of the 77 that the depot ended, 75 had all t
 That was not traced: a starved caller may be that late with its feed, move under 4 KiB in 10 s, or wait 30 s in the queue. 500 callers were not run again.
 
 A profile of the depot with 40 callers (108 ms each): packing facts 34%, decoding sketches and finding their items 15%, the API's questions 8%, and 4% for counting memory. Searches of the index are spread through all of them.
-Every caller is sent the same facts, so the next step is to keep their packed form.
+Every caller is sent the same facts, so we meant to keep their packed form. [Caching the searches](repeated-lookups.md) turned out to be what mattered.
 
 What is left:
 
