@@ -26,7 +26,6 @@ pub enum Topic<'a> {
     Admins,
     /// A bulletin of any root or coordinator.
     Bulletins,
-    AnyRoster,
 }
 
 /// For each slot, a position just behind the start of the last such record.
@@ -34,7 +33,7 @@ pub(super) struct LastChanges(Box<[AtomicU64]>);
 
 impl Default for LastChanges {
     fn default() -> Self {
-        Self(std::iter::repeat_with(AtomicU64::default).take(SLOTS + 4).collect())
+        Self(std::iter::repeat_with(AtomicU64::default).take(SLOTS + 3).collect())
     }
 }
 
@@ -53,7 +52,6 @@ impl LastChanges {
             Topic::RevokedAdmins => SLOTS,
             Topic::Admins => SLOTS + 1,
             Topic::Bulletins => SLOTS + 2,
-            Topic::AnyRoster => SLOTS + 3,
         }]
     }
 }

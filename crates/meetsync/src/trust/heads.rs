@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::Trust;
 use super::memo::LogPoint;
 use crate::fact::{Key, Scope};
-use crate::store::{Result, RosterHead, Subtree, SubtreeSet, Topic};
+use crate::store::{Position, Result, RosterHead, Subtree, SubtreeSet, Topic};
 
 /// No setting makes a list longer than this.
 pub(crate) const MAX_LISTED_HEADS: usize = 1 << 16;
@@ -24,6 +24,7 @@ const GROWTH: usize = 4;
 const SAMPLE_SLACK_PART: usize = 4;
 const READS_PER_PAUSE: usize = 256;
 
+#[derive(Clone)]
 pub(crate) struct HeadList {
     /// In order of address. Some may lie in `unlisted`.
     pub heads: Vec<ListedHead>,
@@ -38,7 +39,9 @@ pub(crate) struct HeadList {
 pub(crate) struct AllHeads {
     pub list: HeadList,
     pub digest: [u8; 32],
-    as_of: LogPoint,
+    /// Where the log ended for the list. Its rosters since the last walk were put in one by one.
+    end: Position,
+    walked_at: LogPoint,
     samples: HashMap<Subtree, Sample>,
 }
 
@@ -67,7 +70,7 @@ pub(super) enum Signed {
 }
 
 /// An admin that waits to be read.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Waiting {
     /// The least goes first.
     rank: u64,
@@ -76,6 +79,16 @@ struct Waiting {
     parts: u64,
     /// She has signed more than this, and that many steps are spent already.
     spent: usize,
+}
+
+impl HeadList {
+    fn digest(&self) -> [u8; 32] {
+        let mut digest = blake3::Hasher::new();
+        for some in self.heads.chunks(READS_PER_PAUSE) {
+            digest.update(&RosterHead::bytes_of(some.iter().map(|listed| &*listed.head)));
+        }
+        digest.finalize().into()
+    }
 }
 
 impl Waiting {
@@ -87,20 +100,58 @@ impl Waiting {
 impl Trust<'_> {
     /// What [`Self::all_heads`] gives, if that takes no read.
     pub(crate) fn all_heads_at_hand(&self) -> Option<Arc<AllHeads>> {
-        let topics = [Topic::AnyRoster, Topic::Admins, Topic::RevokedAdmins];
-        let known = self.memos.all_heads.lock().clone();
-        known.filter(|known| topics.into_iter().all(|topic| self.has_same_since(topic, &known.as_of)))
+        self.earlier_heads()
+            .filter(|known| self.view.rosters_since(known.end).is_some_and(|mut it| it.next().is_none()))
     }
 
     pub(crate) fn all_heads(&self, pause: &dyn Fn()) -> Result<Arc<AllHeads>> {
         if let Some(known) = self.all_heads_at_hand() {
             return Ok(known);
         }
+        let updated =
+            self.earlier_heads().map(|earlier| self.with_later_rosters(&earlier, pause)).transpose()?;
+        let all = Arc::new(updated.flatten().map_or_else(|| self.walk_with_samples(pause), Ok)?);
+        if self.view.cache_point().is_some() {
+            *self.memos.all_heads.lock() = Some(all.clone());
+        }
+        Ok(all)
+    }
+
+    /// The last list, if the admins are still the same.
+    fn earlier_heads(&self) -> Option<Arc<AllHeads>> {
+        let (known, topics) = (self.memos.all_heads.lock().clone(), [Topic::Admins, Topic::RevokedAdmins]);
+        known.filter(|known| topics.into_iter().all(|topic| self.has_same_since(topic, &known.walked_at)))
+    }
+
+    /// It reads only the rosters that have come since. `None` if a chain has signed for a team that it has no head for,
+    /// since that changes how the steps are shared.
+    fn with_later_rosters(&self, earlier: &AllHeads, pause: &dyn Fn()) -> Result<Option<AllHeads>> {
+        let Some(later) = self.view.rosters_since(earlier.end) else { return Ok(None) };
+        let mut list = earlier.list.clone();
+        for (count, at) in (1..).zip(later) {
+            let (roster, fact) = self.view.roster_at(at)?;
+            let name = (&self.view.chain_of(&fact)?, &roster.team);
+            let Ok(place) = list.heads.binary_search_by(|it| (&it.head.chain, &it.head.team).cmp(&name))
+            else {
+                return Ok(None);
+            };
+            if let Some(head) = self.view.head_with(&list.heads[place].head, &roster, at)? {
+                list.heads[place].head = Arc::new(head);
+            }
+            if count % READS_PER_PAUSE == 0 {
+                pause();
+            }
+        }
+        let (digest, end, samples) = (list.digest(), self.view.end(), earlier.samples.clone());
+        Ok(Some(AllHeads { list, digest, end, walked_at: earlier.walked_at, samples }))
+    }
+
+    fn walk_with_samples(&self, pause: &dyn Fn()) -> Result<AllHeads> {
         let (mut list, before) = (self.heads(pause)?, self.memos.all_heads.lock().clone());
         let mut samples = HashMap::new();
         for Waiting { admin, parts, spent, .. } in std::mem::take(&mut list.unread) {
             let count = (spent + spent / SAMPLE_SLACK_PART + 1).min(MAX_LISTED_HEADS - list.heads.len());
-            let known = before.as_ref().and_then(|all| Some((all.samples.get(&admin)?, &all.as_of)));
+            let known = before.as_ref().and_then(|all| Some((all.samples.get(&admin)?, &all.walked_at)));
             let sample = match known {
                 Some((sample, as_of)) if sample.0 >= count && self.has_signed_nothing(&admin, as_of) => {
                     sample.clone()
@@ -118,16 +169,8 @@ impl Trust<'_> {
             }
         }
         list.heads.sort_by(|a, b| a.head.chain.cmp(&b.head.chain));
-        let mut digest = blake3::Hasher::new();
-        for some in list.heads.chunks(READS_PER_PAUSE) {
-            digest.update(&RosterHead::bytes_of(some.iter().map(|listed| &*listed.head)));
-        }
-        let as_of = LogPoint::of(&self.view);
-        let all = Arc::new(AllHeads { list, digest: digest.finalize().into(), as_of, samples });
-        if self.view.cache_point().is_some() {
-            *self.memos.all_heads.lock() = Some(all.clone());
-        }
-        Ok(all)
+        let walked_at = LogPoint::of(&self.view);
+        Ok(AllHeads { digest: list.digest(), list, end: walked_at.end, walked_at, samples })
     }
 
     /// Calls `pause` now and then while it reads.

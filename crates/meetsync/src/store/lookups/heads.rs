@@ -1,9 +1,13 @@
 //! Looks up **heads**. A chain's head for a team is the highest version that it has signed.
 
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use itertools::Itertools;
 
 use super::by_team::team_at;
-use crate::fact::{Fact, Key, Role, Scope};
+use crate::fact::{Fact, Key, Role, Roster, Scope};
 use crate::store::address::{self, Address, Tier};
 use crate::store::error::{Result, damaged};
 use crate::store::index::entry::successor;
@@ -20,6 +24,27 @@ pub struct RosterHead {
     pub members: Option<[u8; 32]>,
     /// A roster of this version, and one with another list if there is any. Two are enough to show a conflict.
     rosters: (Position, Option<Position>),
+}
+
+/// Where the latest live rosters lie, of those that a view has indexed since its store was opened.
+#[derive(Clone, Default)]
+pub(in crate::store) struct RecentRosters {
+    positions: Arc<VecDeque<Position>>,
+    /// It has dropped none from here on.
+    whole_from: Position,
+}
+
+impl RecentRosters {
+    /// After more, a meeting with a partial device looks up each signer's heads again, which is then about as quick.
+    const MOST: usize = 2048;
+
+    pub fn push(&mut self, at: Position) {
+        let positions = Arc::make_mut(&mut self.positions);
+        if positions.len() == Self::MOST {
+            self.whole_from = positions.pop_front().map_or(0, |oldest| oldest + 1);
+        }
+        positions.push_back(at);
+    }
 }
 
 impl RosterHead {
@@ -69,6 +94,33 @@ impl View {
             members,
             rosters,
         }))
+    }
+
+    /// Where the rosters lie that have come live since an earlier view of this generation had that `end`. `None` if they
+    /// are too many, or that view is a later one.
+    pub(crate) fn rosters_since(&self, end: Position) -> Option<impl DoubleEndedIterator<Item = Position>> {
+        let RecentRosters { positions, whole_from } = &self.recent_rosters;
+        let since = positions.range(positions.partition_point(|at| *at < end)..).copied();
+        (*whole_from..=self.end()).contains(&end).then_some(since)
+    }
+
+    /// The head that takes the place of `old`, now that its chain has also signed the roster `at`, if any does.
+    pub(crate) fn head_with(
+        &self,
+        old: &RosterHead,
+        roster: &Roster,
+        at: Position,
+    ) -> Result<Option<RosterHead>> {
+        Ok(match roster.version.cmp(&old.version) {
+            Ordering::Less => None,
+            Ordering::Equal => self.head(&old.chain, &old.team)?,
+            Ordering::Greater => Some(RosterHead {
+                version: roster.version,
+                members: Some(roster.members_hash()),
+                rosters: (at, None),
+                ..old.clone()
+            }),
+        })
     }
 
     /// Whether a valid `fact` is a roster that would become its chain's head, or give that a second list.

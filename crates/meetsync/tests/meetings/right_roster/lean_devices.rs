@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::platform::MemoryDisk;
+use meetsync::platform::{MemoryDisk, work};
 use meetsync::{Caps, Device, Intake, Outcome, Platform, Provenance, Refusal, Settings, Staleness};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::{Meeting, both_ways, meet};
@@ -273,6 +273,39 @@ fn a_few_changed_heads_among_thousands_cost_little_more_than_their_own_bytes() {
         assert!(first_idle < idle + 500 && for_each < 250, "{first_idle}, {idle}, {for_each}");
         assert_eq!(count_held(&scene.phone, &changed), changed.len());
     });
+}
+
+/// Up to 2,048 rosters are put into the last list, and after more the signers are looked up again.
+#[test]
+fn a_witness_lists_whatever_rosters_have_come_since_its_last_meeting() {
+    let scene = Scene::new();
+    let Scene { net, depot, phone, .. } = &scene;
+    for (version, count) in [(2, 0), (3, 2047), (4, 2048), (5, 3000)] {
+        let others = (0..count).map(|it| net.roster(&net.teams[4][0], version * 10_000 + it, &[]));
+        give(depot, &Vec::from_iter([scene.removal(version)].into_iter().chain(others)));
+        reconcile([phone, depot]);
+        assert_eq!(scene.version(phone), Some(version));
+    }
+    give(depot, &[scene.removal(7), scene.removal(6), net.roster(&scene.team()[0], 7, &[])]);
+    reconcile([phone, depot]);
+    assert_eq!(why(phone.roster(&scene.team()[0].scope)), Staleness::NotKept);
+}
+
+#[test]
+fn one_new_roster_costs_a_meeting_few_reads_however_many_admins_there_are() {
+    let scene = Scene::new();
+    let Scene { net, depot, phone, .. } = &scene;
+    let admins = Vec::from_iter((0..1000).map(|it| net.admin(&net.coordinators[1], &format!("r1/x{it}"))));
+    give(depot, &Vec::from_iter(admins.iter().flat_map(|it| [it.enrollment(), net.roster(it, 1, &[])])));
+    let reads_after = |version| {
+        give(depot, &[scene.removal(version)]);
+        [phone, depot].into_iter().for_each(|device| device.release_memory().unwrap());
+        let before = work::so_far().reads;
+        reconcile([phone, depot]);
+        work::so_far().reads - before
+    };
+    let [.., reads] = [2, 3, 4].map(reads_after);
+    assert!(reads < 1000, "{reads}");
 }
 
 #[test]
