@@ -54,10 +54,25 @@ The judge's first version demanded the very fact, and failed seed 251, where one
 - Two regions' phones [name their revoked subkeys](../bugs/bug-2454-subkeys-are-named-again-and-again.md), in 173 KB, which kept heads off a weak link. Those names now wait.
 - A weak link was cut before the same pages each time. Each meeting now draws its first page.
 
+## The list of heads
+
+Walking all admins took a fifth of the phone's time in a meeting, and up to three quarters of a whole device's. Most of that went to looking up the changed signers again. A view now notes where its last 2,048 rosters lie, and the list is updated from those alone.
+
+These are the processor's ms in runs that alternate, in development builds at a load of 200 to 300. Each is the median of three or five meetings. The last run had no facts left.
+
+| new facts in the network | the whole device: before; after | the phone: before; after |
+| --- | --- | --- |
+| 222 | 50, 48, 70; 32, 32, 45 | 32, 45, 51; 34, 33, 41 |
+| 2,222 | 282, 283, 355; 177, 192 | 129, 156, 212; 133, 152 |
+
+The phone's gain in the surge is within the noise. Noting the rosters' versions in memory that all views share would save the reads too, but a commit that fails leaves its notes there.
+
 ## What is left
 
 - Replaced heads stay until someone runs `compact`. An automatic one would cut meetings, stop answers until the next, and drop cut-off facts unasked. After about five months of such a surge without one, another region's allowance would be used up on a phone.
-- A meeting in which any roster has changed walks all 2,500 admins again, and hashes every head. The profile is flat. A list that is kept up from the log would avoid both.
+- The first meeting after a start, a new admin, a revoked one or a signer's first roster for a team walks all admins again, in up to 0.2 s.
+- Removals go first only among the pages that have been asked for. A fleet of 2,000 at 200,000 facts a day, on saturated cores and before the corrections above, had 44% of them on time. Naming other scopes' removals as news was not tried.
+- Two regions' phones still name their revoked subkeys in each meeting, for 173 KB and 0.1 s. Sorted names of 4 bytes would take about a quarter of the bytes, and as long. Remembering each region's names, and checking new subkeys against them, would leave only the changes, for 1.5 MB. Neither was built.
 - A peer of release 0.2.0 gives no heads. As the leader it asks and names news only within the kept scopes. A partial leader could ask it only for whole histories, or for 2,500 spans. So a phone that has finished a meeting with one still answers from its earlier witness. Dropping that word instead would let any thief stop those answers by posing as an earlier release.
 - A region that is full on whole devices does not look full to phones that meet only each other.
 - [Bug 8903](../bugs/bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) stays. A partial leader could send one fingerprint for each group of kept spans, and ask only about the groups that differ.
