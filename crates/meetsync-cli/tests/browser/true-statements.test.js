@@ -132,10 +132,13 @@ test("a device that keeps one region", async (context) => {
     await sees(page, "This device can answer for this team");
     assert.doesNotMatch(await textOf(page), /earlier key/i);
   });
-  await context.test("says that another region's team is not kept, and gives no figure for it", async () => {
+  await context.test("finds another region's team, says that others may be missing, and gives no figure for it", async () => {
     await open(page, "#/search/depot");
     await sees(page.locator("main h1"), "Results");
-    assert.match(await section(page, "Teams").innerText(), /not kept here/);
+    assert.match(await section(page, "Teams").innerText(), /south\/depot/);
+    await sees(page, "more results, since this one keeps only some scopes");
+    await open(page, "#/search/harbour");
+    await sees(section(page, "Teams"), "not kept here");
     await goTo(page, "Fleet");
     const growing = await section(page, "Growing fastest").innerText();
     assert.ok(growing.includes(alma.short) && !growing.includes(sol.short), growing);

@@ -110,6 +110,10 @@ impl Device {
 
     fn answers_own_team(&self, trust: &Trust, partly_stale: Option<&Staleness>) -> Result<bool, Error> {
         let Some(own) = trust.best_grant(&self.key())? else { return Ok(false) };
+        // It would have that roster, but none of the team's subkeys, and could deny nobody.
+        if trust.view().keep().is_some_and(|keep| !keep.holds(&own.scope)) {
+            return Ok(false);
+        }
         let mut teams = vec![own.scope.clone()];
         // A coordinator's own scope has no roster, so an answer about that says nothing of its teams.
         if own.role == Role::Admin && partly_stale != Some(&Staleness::NotKept) {

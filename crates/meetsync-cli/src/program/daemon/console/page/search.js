@@ -36,7 +36,7 @@ export async function search(text, status) {
   if (!text)
     return [el("h1", "Find a device or team"), el("p.quiet", "Type its name, or the first digits of its key.")];
   const { keys, teams, more, gap } = await get("search", { text });
-  const noTeam = gap === "not_kept" ? "No team that is kept here has that in its name. Any other is not kept here." : "No team has that in its name.";
+  const noTeam = gap === "not_kept" ? "No team that is known here has that in its name. It may be in a scope that is not kept here." : "No team has that in its name.";
   const [keyRows, teamRows] = [keys.map((key) => keyRow(key)), teams.map((team) => row(teamLink(team)))];
   return [
     el("h1", `Results for “${text}”`),
