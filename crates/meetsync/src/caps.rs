@@ -164,6 +164,16 @@ pub struct Caps {
     /// How many stretches of the log a meeting notes as shown. A key in a further one waits for the next meeting.
     pub shown_parts: usize,
 
+    // The stream. What it leaves out is found by the search.
+    /// A side that is so many items behind invites a stream.
+    pub streamed_from: u64,
+    /// That is only on a link that carries so many bytes in one window: 4 Mbit/s.
+    pub streaming_window: usize,
+    /// A span with more entries is divided by subtree before it is streamed. One turn passes no more either.
+    pub streamed_slice: u64,
+    /// With so many spans waiting, one that would have to be divided is left out.
+    pub streamed_spans: usize,
+
     // Full subtrees.
     /// How many nearly full subtrees the status warns of. The narrowest are left out.
     pub watched_subtrees: usize,
@@ -282,6 +292,10 @@ impl Default for Caps {
             unpacked_bytes: 2304 << 10,
             late_sponsors: 64,
             shown_parts: 1024,
+            streamed_from: 8192,
+            streaming_window: 64 << 10,
+            streamed_slice: 4096,
+            streamed_spans: 2048,
             watched_subtrees: 32,
             survey_keys: 1024,
             marks_read: 4096,

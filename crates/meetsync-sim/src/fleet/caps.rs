@@ -116,6 +116,10 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             heads_per_page in 1..=4,
             lacking_heads in 1..=4,
             named_rosters in 1..=16,
+            streamed_from in 1..=8,
+            streaming_window in 0..=1,
+            streamed_slice in 1..=8,
+            streamed_spans in 1..=16,
         }
     }
 }

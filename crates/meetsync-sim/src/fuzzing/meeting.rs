@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::meeting::wire::{Channel, List, Message, NewsMessage, RunMessage, SponsorDigest};
+use meetsync::meeting::wire::{
+    Channel, List, Message, NewsMessage, RunMessage, SponsorDigest, StreamMessage,
+};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
@@ -123,10 +125,12 @@ fn rare_messages() -> Vec<Message> {
     let sponsor = [meetsync::fact::Key([7; 32])].into_iter().collect();
     let under =
         Message::RevokedUnder(List(vec![SponsorDigest { sponsor, are_subkeys: true, fingerprint: [7; 16] }]));
+    let within = StreamMessage::Within(List(vec![Default::default()]));
     news.into_iter()
         .map(|news| Message::News(news(List(vec![[7; 8]]))))
         .chain([no_room, lacks, under])
         .chain([RunMessage::Begin, RunMessage::End, RunMessage::Arrived(2)].map(Message::Run))
+        .chain([StreamMessage::Invite(7), StreamMessage::Stop, within].map(Message::Stream))
         .collect()
 }
 

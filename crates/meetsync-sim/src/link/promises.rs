@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{Message, Omission, OrphanMessage, RunMessage};
+use meetsync::meeting::wire::{Message, Omission, OrphanMessage, RunMessage, StreamMessage};
 use meetsync::{Caps, Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
@@ -208,6 +208,9 @@ impl Link {
             Message::Orphans(OrphanMessage::Revocations { .. }) => "orphans sent",
             Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
             Message::Run(RunMessage::Arrived(_)) => "run gathered",
+            Message::Stream(StreamMessage::Invite(_)) => "stream invited",
+            Message::Stream(StreamMessage::Stop) => "stream stopped",
+            Message::Stream(StreamMessage::Within(within)) if !within.0.is_empty() => "stream under way",
             _ => "message overheard",
         };
         let (from, to) = (nodes[self.ends[index].node].name(), nodes[self.ends[1 - index].node].name());

@@ -8,7 +8,7 @@ use meetsync_sim::{run, run_with};
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 31] = [
+const MUST_BE_REACHED: [&str; 33] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -27,6 +27,8 @@ const MUST_BE_REACHED: [&str; 31] = [
     "revoked keys named",
     "orphans sent",
     "run gathered",
+    "stream under way",
+    "stream stopped",
     "run waited out",
     "compaction",
     "no end to a compaction",

@@ -30,7 +30,7 @@ use crate::meeting::limits::{
 };
 use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::called_revoked;
-use crate::meeting::transfer::{news, runs};
+use crate::meeting::transfer::{news, runs, stream};
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -560,6 +560,7 @@ impl Channel {
                         heads::LEAN_NUMBER,
                         called_revoked::NUMBER,
                         runs::NUMBER,
+                        stream::NUMBER,
                     ]
                     .contains(number)
             };

@@ -44,6 +44,10 @@ impl Lookahead {
         }
         let total = context.bytes_of_search();
         let mut crossed = total - std::mem::replace(&mut self.bytes_of_search, total);
+        if !context.streamed.is_empty() {
+            // Most of that was the stream's.
+            open.values_mut().for_each(|open| open.allow_for(crossed));
+        }
         for open in open.values_mut().filter(|open| matches!(open.state, SpanState::Moving(_))) {
             let part = crossed.min(open.expected_bytes);
             open.expected_bytes -= part;

@@ -35,7 +35,7 @@ use super::transfer::full::FullSubtrees;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::Caps;
-use crate::store::address::{Address, Span, Tier};
+use crate::store::address::{Address, Span, Spans, Tier};
 use crate::store::{self, Item, Named, Subtree, View};
 
 pub enum Reconciler {
@@ -61,6 +61,8 @@ pub struct ExchangeContext<'a> {
     /// questions are answered.
     pub has_revocations_to_send: bool,
     pub heads: &'a Heads,
+    /// Where a stream still runs.
+    pub streamed: &'a Spans,
 }
 
 /// What the reconciler wants done, in order.
@@ -178,6 +180,11 @@ impl Reconciler {
         moved_bytes: u64,
     ) -> bool {
         matches!(self, Self::Leader(leader) if leader.are_heads_due(host, heads, progress, moved_bytes))
+    }
+
+    /// Whether the leader keeps history back for the heads.
+    pub fn does_history_wait(&self) -> bool {
+        matches!(self, Self::Leader(leader) if leader.history_beside_heads.is_some())
     }
 
     /// The follower waits for the leader to hang up, unless they had the same items from the start.

@@ -225,6 +225,13 @@ impl OpenSpan {
         }
     }
 
+    /// So many bytes that have crossed do not make it overdue.
+    pub fn allow_for(&mut self, bytes: u64) {
+        if let SpanState::Moving(moving) = &mut self.state {
+            moving.overdue_at += bytes;
+        }
+    }
+
     /// Starts to transfer a difference that was found. `ahead` is the bytes that are expected for all open
     /// spans.
     pub fn start(&mut self, id: SpanId, context: &ExchangeContext, ahead: u64) -> Vec<Action> {

@@ -22,6 +22,7 @@ mod reader;
 pub(super) mod runs;
 mod samples;
 pub(super) mod shown;
+pub(super) mod stream;
 mod unpacking;
 pub(super) mod unsought;
 mod window;

@@ -15,6 +15,7 @@ pub(super) mod large_subtrees;
 pub(super) mod latest_decisions;
 pub(super) mod latest_items;
 pub(super) mod live;
+pub(super) mod newest;
 pub(super) mod pending;
 pub(super) mod recently_revoked;
 pub(super) mod revoked;

@@ -7,6 +7,7 @@ pub mod partial_devices;
 pub mod reports;
 mod runs;
 pub mod slots;
+mod stream;
 pub mod subkeys_of_members;
 pub mod syncing;
 pub mod workers;

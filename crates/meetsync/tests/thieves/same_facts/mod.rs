@@ -10,4 +10,5 @@ pub mod leading;
 pub mod prefix_collisions;
 mod runs;
 pub mod sending;
+mod stream;
 pub mod versions;

@@ -106,7 +106,8 @@ impl Leader {
             false => self.needs_heads(context.host, heads),
             true => heads.awaits_index() && self.open.values().any(|open| open.task.span == empty_span()),
         };
-        if self.lookahead.is_lopsided || !(are_heads_next || heads.have_priority(crossed)) {
+        let waits_for_heads = !self.lookahead.is_lopsided && (are_heads_next || heads.have_priority(crossed));
+        if !waits_for_heads && !self.do_members_hold_up_stream(context) {
             self.history_beside_heads = None;
             return false;
         }

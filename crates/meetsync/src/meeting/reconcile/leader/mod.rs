@@ -1,6 +1,7 @@
 //! The leader, which is the listener: it keeps the queue of spans, and decides which to ask about when.
 
 mod before_history;
+mod behind_stream;
 mod dividing;
 mod pieces;
 mod resuming;
@@ -62,7 +63,10 @@ pub struct Leader {
     backlog: before_history::Backlog,
     /// What its questions about history were expected to move while heads or members had the link, and what had crossed
     /// when that began.
-    history_beside_heads: Option<(u64, u64)>,
+    pub history_beside_heads: Option<(u64, u64)>,
+    /// What it will ask about once the stream has been there.
+    behind_stream: Spans,
+    items_at_first: u64,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     pub is_same: bool,
@@ -93,6 +97,8 @@ impl Leader {
             has_backlog: false,
             backlog: Default::default(),
             history_beside_heads: None,
+            behind_stream: Spans::default(),
+            items_at_first: 0,
             has_finished: false,
             is_same: false,
             peer: PeerState::default(),
@@ -107,6 +113,7 @@ impl Leader {
             self.summary = Summary::take(context)?;
             self.actions.extend(self.summary.iter().map(|summary| Action::Say(summary.message())));
         }
+        self.items_at_first = context.view()?.rough_counts().iter().sum();
         let rest = address::beyond_members();
         let mut first =
             [Tier::RevokedMembers.span(), Tier::Members.span(), rest].map(|span| Task::new(span, Step::Rest));
@@ -268,10 +275,11 @@ impl Leader {
             self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
         }
         self.start_tasks(context)?;
-        let does_history_wait = self.history_beside_heads.is_some() && self.queue.len() > 0;
+        let does_history_wait =
+            (self.history_beside_heads.is_some() && self.queue.len() > 0) || !self.behind_stream.is_empty();
         if self.open.is_empty() && !does_history_wait && !self.has_finished && !context.progress.is_complete()
         {
-            while !self.is_same && self.open.is_empty() {
+            while !self.is_same && self.open.is_empty() && self.behind_stream.is_empty() {
                 let tasks = self.sweeps.next(context, context.view()?.changes());
                 if tasks.is_empty() {
                     break;
@@ -280,7 +288,7 @@ impl Leader {
                 self.start_tasks(context)?;
             }
             // The follower finishes only once it has answered the probes that came before this.
-            if self.open.is_empty() && !context.is_probing {
+            if self.open.is_empty() && self.behind_stream.is_empty() && !context.is_probing {
                 if context.may_take_up && !self.is_same {
                     self.actions.push(Action::TakeUpChanged);
                 } else {
@@ -293,7 +301,10 @@ impl Leader {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.queue.memory_bytes() + self.open.values().map(OpenSpan::memory_bytes).sum::<usize>()
+        let behind_stream = self.behind_stream.iter().map(|span| span.start.len() + span.end.len());
+        self.queue.memory_bytes()
+            + behind_stream.sum::<usize>()
+            + self.open.values().map(OpenSpan::memory_bytes).sum::<usize>()
     }
 
     fn say(&mut self, message: Message) {
@@ -335,6 +346,7 @@ impl Leader {
         }
         self.most_queued = context.caps().queued_spans + context.progress.unkept_spans();
         self.ask_behind_begin(context)?;
+        self.wait_for_stream(context);
         while self.has_place() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.

@@ -41,7 +41,7 @@ impl Pipeline {
         let unread: usize = state.unread.iter().map(|message| 2 * message.len()).sum();
         // The job that is unpacking takes the first of them.
         let batches = unread.div_ceil(batch_bytes).saturating_sub(state.is_unpacking.into());
-        state.running + usize::from(!state.pushed.queued.is_empty()) + batches
+        state.running + usize::from(!state.pushed.queued.is_empty()) + batches + state.runs.planned.len()
     }
 
     pub fn needs_worker(&self) -> bool {
@@ -63,8 +63,10 @@ impl Pipeline {
         let (mut state, mut may_begin) = (self.state.lock(), true);
         let commit_bytes = BATCHES_PER_COMMIT * host.caps().batch_bytes;
         while let Some(job) = state.next_job(may_begin, commit_bytes) {
+            let packs = job == Job::Check && state.unchecked.is_empty();
             self.run(&mut state, host, job, Pace::Worker);
-            let has_result = matches!(job, Job::Commit | Job::CommitPushed) || state.has_dropped_unread;
+            let has_result =
+                packs || matches!(job, Job::Commit | Job::CommitPushed) || state.has_dropped_unread;
             let (is_contended, is_alone) = MutexGuard::unlocked(&mut state, || {
                 if has_result {
                     on_result();
@@ -92,6 +94,7 @@ impl Pipeline {
             Job::CommitPushed if state.pushed.queued.is_empty() => self.unpack_and_forget(state, host, pace),
             Job::CommitPushed => self.commit_pushed(state, host),
             Job::Commit => self.commit(state, host),
+            Job::Check if state.unchecked.is_empty() => self.pack_run(state, host),
             Job::Check => self.check_batch(state, host, pace),
             Job::Unpack => self.unpack(state, host, pace),
         }
@@ -170,6 +173,12 @@ impl Pipeline {
                 state.checked.insert(plan.number, Err(failure));
             }
         }
+    }
+
+    pub(super) fn pack_run(&self, state: &mut MutexGuard<State>, host: &Host) {
+        let Some((number, plan)) = state.runs.planned.pop_front() else { return };
+        let packed = self.unlocked(state, || plan.pack(host));
+        state.runs.packed.insert(number, packed);
     }
 
     fn check_batch(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {

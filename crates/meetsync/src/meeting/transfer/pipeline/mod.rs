@@ -5,6 +5,8 @@
 //! after another, checked side by side, and committed together: whatever is checked while one commit runs goes into
 //! the next. Revocations that the peer has pushed unasked are committed ahead of them all.
 //!
+//! The same workers pack the runs of this side's stream.
+//!
 //! It starts no thread. If the session has no workers, the meeting does the jobs itself, as soon as it has queued them.
 
 mod jobs;
@@ -15,6 +17,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::ByteBuf;
 
 use super::reader::{GroupNumber, Reader, Unpacked};
+use super::stream::{PackedRun, RunPlan};
 use crate::Caps;
 use crate::fact::{Fact, Key, file};
 use crate::ingest::{Batch, Delivery};
@@ -34,6 +37,7 @@ pub struct Pipeline {
 pub enum Job {
     CommitPushed,
     Commit,
+    /// Checks a batch, or else packs a run. Any number of those go on side by side.
     Check,
     Unpack,
 }
@@ -75,6 +79,16 @@ struct State {
     unpacked_bytes: usize,
     revoked: Vec<Key>,
     committed: Vec<Committed>,
+    runs: Runs,
+}
+
+/// The runs of a stream, by their numbers. One that is being packed is in neither list.
+#[derive(Default)]
+struct Runs {
+    planned: VecDeque<(u64, RunPlan)>,
+    packed: BTreeMap<u64, Result<PackedRun>>,
+    next_planned: u64,
+    next_taken: u64,
 }
 
 #[derive(Default)]
@@ -104,6 +118,25 @@ impl Pipeline {
                 state.end_run();
             }
         });
+    }
+
+    pub(super) fn queue_run(&self, host: &Host, plan: RunPlan) {
+        self.queue(host, |State { runs, .. }| {
+            runs.planned.push_back((runs.next_planned, plan));
+            runs.next_planned += 1;
+        });
+    }
+
+    /// The runs come back in the order in which they were queued.
+    pub(super) fn take_run(&self, host: &Host) -> Result<Option<PackedRun>> {
+        let mut state = self.state.lock();
+        if !state.has_workers && state.runs.packed.is_empty() {
+            self.pack_run(&mut state, host);
+        }
+        let runs = &mut state.runs;
+        let run = runs.packed.remove(&runs.next_taken);
+        runs.next_taken += u64::from(run.is_some());
+        run.transpose()
     }
 
     /// Queues revocations that were not asked for, and are not acknowledged.
@@ -249,7 +282,7 @@ impl State {
                         && !self.pushed.is_busy()
                         && self.checked.contains_key(&self.first_uncommitted)
                 }
-                Job::Check => !self.unchecked.is_empty(),
+                Job::Check => !self.unchecked.is_empty() || !self.runs.planned.is_empty(),
                 Job::Unpack => {
                     self.has_unread()
                         && self.unpacked_bytes
@@ -281,7 +314,7 @@ impl State {
                     (self.first_uncommitted..).map_while(|number| self.checked.get(&number)?.as_ref().ok());
                 !is_more_coming || ready.map(|(batch, _)| batch.bytes).sum::<usize>() >= commit_bytes
             }
-            Job::Check => true,
+            Job::Check => may_begin || !self.unchecked.is_empty(),
             Job::Unpack => may_begin,
         };
         Job::ALL.into_iter().filter(|job| self.can_do(*job)).find(is_due)

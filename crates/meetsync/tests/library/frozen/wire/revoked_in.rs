@@ -75,3 +75,14 @@ fn so_are_the_words_about_a_run() {
         assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
+
+#[test]
+fn so_are_the_words_about_a_stream() {
+    use meetsync::meeting::wire::StreamMessage::{Invite, Stop, Within};
+    let within = Within(List(vec![[Key([7; 32])].into_iter().collect()]));
+    let within = (within, &[&[80, 2, 1, 1, 32][..], &[7; 32]].concat()[..]);
+    for (message, bytes) in [(Invite(300), &[80, 0, 172, 2][..]), (Stop, &[80, 1]), within] {
+        assert_eq!(Message::Stream(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}
