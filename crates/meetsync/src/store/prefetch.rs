@@ -25,7 +25,7 @@ pub struct Prefetch {
 #[derive(Clone, Default)]
 pub(super) struct LookedUp {
     pub links: HashMap<FactId, Arc<EnrollmentLink>>,
-    /// The enrollments of keys that are to be revoked.
+    /// The enrollments of keys that are to be revoked, and the versions before new rosters.
     pub records: HashMap<Position, Record>,
     /// For each roster whose members all have cards.
     pub cards: HashMap<FactId, Vec<Option<Position>>>,
@@ -102,6 +102,13 @@ impl Fetcher<'_> {
             self.found.records.insert(same.at, Record { fact: fact.clone(), ..same });
             return Ok(());
         }
+        // First, since reading it shows where most of the members' cards are.
+        if let Some(roster) = fact.as_roster().filter(|roster| roster.members.len() <= MAX_PACKED_MEMBERS)
+            && let Some(before) = self.view.first_of_version(&roster.team, roster.version.wrapping_sub(1))?
+            && before.fact.as_roster().is_some_and(|before| before.members.len() <= MAX_PACKED_MEMBERS)
+        {
+            self.found.records.insert(before.at, before);
+        }
         let via = fact.via().filter(|via| *via != self.view.network);
         if let Some(via) = via.map(|via| self.link(via)).transpose()?.flatten()
             && let Some(roster) = fact.as_roster().filter(|roster| roster.members.len() <= MAX_PACKED_MEMBERS)
@@ -145,7 +152,12 @@ fn hashes_of(fact: &Fact) -> impl Iterator<Item = HashPrefix> {
         fact.revoked_key().map(|key| hash(&schema::enrollments().with(&key))),
         fact.as_roster().map(|roster| hash(&schema::versions().with((&roster.team, roster.version)))),
     ];
-    hashes.into_iter().flatten()
+    // They show whether it is the highest, and whether it drops a member.
+    let beside = fact.as_roster().into_iter().flat_map(|roster| {
+        let versions = [roster.version.wrapping_sub(1), roster.version.wrapping_add(1)];
+        versions.map(|version| hash(&schema::versions().with((&roster.team, version))))
+    });
+    hashes.into_iter().flatten().chain(beside)
 }
 
 fn hash(key: &[u8]) -> HashPrefix {

@@ -32,6 +32,9 @@ pub(crate) enum NewsKind {
     RevokedSubkey,
 }
 
+const ROSTER_KINDS: [NewsKind; 2] = [NewsKind::Removal, NewsKind::Head];
+type Beside = [Option<(usize, u64)>; ROSTER_KINDS.len()];
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LatestItem {
     /// The first bytes of the fact's id, or for a revocation of the revoked key.
@@ -58,16 +61,6 @@ impl LatestItem {
         let path = std::array::from_fn(|level| chain.get(level).map_or([0; 4], |key| key.0.as_chunks().0[0]));
         Self { name: name.as_chunks().0[0], at, date: fact.date(), path, roster: None }
     }
-
-    /// Its version, if it is a roster of the same chain and team as the `other`.
-    fn version_beside(&self, other: &Self) -> Option<u64> {
-        match (&self.roster, &other.roster) {
-            (Some((team, version)), Some((others, _))) if team == others && self.path == other.path => {
-                Some(*version)
-            }
-            _ => None,
-        }
-    }
 }
 
 impl LatestItems {
@@ -92,16 +85,22 @@ impl LatestItems {
         }
     }
 
-    /// The place and version of the roster in a list that is of the same chain and team as `item`.
-    fn beside(&self, kind: NewsKind, item: &LatestItem) -> Option<(usize, u64)> {
-        let mut list = self.lists[kind as usize].iter().enumerate().rev();
-        list.find_map(|(place, other)| Some((place, other.version_beside(item)?)))
+    /// For each of [`ROSTER_KINDS`], the place and version of the roster that is of the same chain and team as `item`.
+    fn beside(&self, item: &LatestItem) -> Beside {
+        ROSTER_KINDS.map(|kind| {
+            let (list, (team, _)) = (&self.lists[kind as usize], item.roster?);
+            let is_beside = |other: &LatestItem| {
+                matches!(other.roster, Some((others, _)) if others == team) && other.path == item.path
+            };
+            let place = list.iter().rposition(is_beside)?;
+            Some((place, list[place].roster?.1))
+        })
     }
 
     /// Replaces the earlier roster of the same chain and team. A removal that it does not undo keeps its place.
-    fn push_roster(&mut self, kind: NewsKind, item: LatestItem) {
-        for list in [NewsKind::Removal, NewsKind::Head] {
-            let Some((place, _)) = self.beside(list, &item) else { continue };
+    fn push_roster(&mut self, kind: NewsKind, item: LatestItem, beside: Beside) {
+        for (list, beside) in ROSTER_KINDS.into_iter().zip(beside) {
+            let Some((place, _)) = beside else { continue };
             let earlier = Arc::make_mut(&mut self.lists[list as usize]);
             if (list, kind) == (NewsKind::Removal, NewsKind::Head) {
                 earlier[place] = LatestItem { name: item.name, roster: item.roster, ..earlier[place] };
@@ -184,17 +183,15 @@ impl View {
             roster: Some((team, roster.version)),
             ..LatestItem::new(&fact.id().0, fact, at, chain)
         };
-        let has_higher =
-            |kind| self.latest_items.beside(kind, &item).is_some_and(|(_, version)| version > roster.version);
+        let beside = self.latest_items.beside(&item);
         let may_compare = (1..=COMPARED_IN_COMMIT).contains(&self.staged.len());
-        if has_higher(NewsKind::Head)
-            || has_higher(NewsKind::Removal)
+        if beside.iter().flatten().any(|(_, version)| *version > roster.version)
             || (may_compare && self.version_by_same_signer(fact, roster.version.checked_add(1))?.is_some())
         {
             return Ok(());
         }
         let drops = if may_compare { self.drops_a_member(fact, None)? } else { roster.version > 1 };
-        self.latest_items.push_roster(if drops { NewsKind::Removal } else { NewsKind::Head }, item);
+        self.latest_items.push_roster(if drops { NewsKind::Removal } else { NewsKind::Head }, item, beside);
         Ok(())
     }
 
