@@ -53,6 +53,10 @@ pub struct Config {
     pub disk_ballast_bytes: Option<u64>,
     /// Zero is one for each core.
     pub verify_threads: usize,
+    /// Lets the allocator keep more memory, so that threads wait less for each other.
+    // Off by default, since a backlog then peaks at 100 to 150 MiB and not 64, and a crowd of callers takes more too. It
+    // makes backlogs and imports about a fifth faster, so set it on a server. See journal/decisions/stream.md.
+    pub ample_memory: bool,
     /// Empty if there is no radio.
     // Off by default, since it needs a modem. Set it on a device that has one. Simulated, 25 long-range radios bring
     // a revocation to 99% in 4.7 hours instead of 4.8, or 3.9 if it is signed beside one. Nothing has been on the
@@ -95,6 +99,7 @@ impl Default for Config {
             disk_reserve_bytes: settings.disk_reserve_bytes,
             disk_ballast_bytes: settings.disk_ballast_bytes,
             verify_threads: 0,
+            ample_memory: false,
             kiss_port: String::new(),
             kiss_baud: 9600,
             kiss_callsign: Callsign::default(),
@@ -173,6 +178,7 @@ impl Config {
             Some(bytes) => format!("disk_ballast_bytes = {bytes}"),
             None => "# disk_ballast_bytes = 100663296".into(),
         };
+        let ample_memory = if self.ample_memory { "ample_memory = true" } else { "# ample_memory = false" };
         let kiss_port = toml::Value::from(self.kiss_port.clone());
         let kiss_every = humantime::format_duration(self.kiss_every);
         format!(
@@ -254,6 +260,9 @@ disk_reserve_bytes = {disk_reserve_bytes}
 # How many threads may check one large batch of signatures. 0 is one for each core.
 verify_threads = {verify_threads}
 
+# With this, backlogs and imports are about a fifth faster on Linux, and take about twice the memory.
+{ample_memory}
+
 # A packet radio's modem, on which to send and hear revocations: a serial device such as "/dev/ttyUSB0",
 # with its speed, or a KISS port such as "127.0.0.1:8001". What is sent is encrypted, which the
 # amateur bands do not allow.
@@ -311,6 +320,7 @@ mod tests {
             disk_reserve_bytes: 5,
             disk_ballast_bytes: Some(12),
             verify_threads: 6,
+            ample_memory: true,
             kiss_port: "/dev/a\"b".into(),
             kiss_baud: 7,
             kiss_callsign: "N0CALL-8".to_owned().try_into().unwrap(),

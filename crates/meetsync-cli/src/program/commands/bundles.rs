@@ -187,7 +187,7 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
 }
 
 pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit> {
-    crate::daemon::limit_retention(crate::daemon::HEAPS_FOR_JOBS);
+    crate::daemon::limit_retention(&context.folder, crate::daemon::HEAPS_FOR_JOBS);
     let mut importer = Importer::new(context.client()?, context.output, yes);
     let (mut vouchers, mut unread) = (Vec::new(), Vec::new());
     for (place, argument) in (1..).zip(arguments) {

@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meetsync_cli::DeviceFolder;
+
 use super::{Node, threads};
 
 /// Long enough that a burst of work is trimmed once, and seldom while it lasts.
@@ -22,8 +24,11 @@ pub const FEW_HEAPS: i32 = 2;
 pub const HEAPS_FOR_JOBS: i32 = 4;
 
 /// To be called before any thread is started. With more `heaps`, threads wait less for each other.
-pub fn limit_retention(heaps: i32) {
-    allocator::limit_retention(heaps);
+pub fn limit_retention(folder: &DeviceFolder, heaps: i32) {
+    match folder.config().is_ok_and(|config| config.ample_memory) {
+        true => allocator::limit_retention(8, 4 << 20),
+        false => allocator::limit_retention(heaps, 128 << 10),
+    }
 }
 
 pub async fn release_when_idle(node: Arc<Node>) {
@@ -59,9 +64,11 @@ fn private_bytes() -> Option<usize> {
 #[expect(unsafe_code, reason = "no safe wrapper exists")]
 mod allocator {
     /// [`release`] does not reach the free end of a thread's heap, which by default may grow to 64 MiB.
-    pub fn limit_retention(heaps: i32) {
+    pub fn limit_retention(heaps: i32, kept_bytes: i32) {
         // SAFETY: it takes no pointers, and takes the allocator's own lock.
-        unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10) };
+        unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, kept_bytes) };
+        // SAFETY: the same.
+        unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, kept_bytes) };
         // SAFETY: the same.
         unsafe { libc::mallopt(libc::M_ARENA_MAX, heaps) };
     }
@@ -74,7 +81,7 @@ mod allocator {
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod allocator {
-    pub fn limit_retention(_: i32) {}
+    pub fn limit_retention(_: i32, _: i32) {}
 
     pub fn release() {}
 }

@@ -63,7 +63,7 @@ pub fn serve(
     on_ready: impl FnOnce(Ready) + Send + 'static,
 ) -> Result<()> {
     signals::install();
-    limit_retention(memory::FEW_HEAPS);
+    limit_retention(folder, memory::FEW_HEAPS);
     descriptors::raise_limit();
     let mut node = open_node(folder)?;
     let wanted = listen.unwrap_or_else(|| node.config.listen.clone());
