@@ -13,3 +13,4 @@ Each entry is a design that was modelled or built, and why it is not in the prod
 | [bulletin-chain](bulletin-chain.md) | An hourly chain of bulletins arrives slowly, and one lost link ends it |
 | [origins-and-closings](origins-and-closings.md) | Revocations that stay filed under a fallen chain arm thieves, and five smaller changes end no case |
 | [dated-first-flight](dated-first-flight.md) | A long first flight for recent calls only would show an outsider the offset of the clock |
+| [parity](parity.md) | A parity lets a start skip most of the second copy, but two damaged places and a wipe then lose a revocation |
