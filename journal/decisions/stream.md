@@ -54,7 +54,7 @@ FINAL
 ## Wrong guesses
 
 - **That the search could keep the marks of subkeys.** The stream's bytes made every such span overdue, and they took 1,100 questions. They are now streamed too, and the stream's bytes make no span overdue.
-- **That members are agreed early when an empty device is filled.** Two of four fills never streamed, and in a trace the members were still not agreed after 20 MB. So history now yields to the members there, as it does to heads. That rule came after the independent check.
+- **That members are agreed early when an empty device is filled.** Two of four fills never streamed, since the spans of history overflowed the leader's queue, which dropped some of the members' until the last sweep. So history now waits for the members there, for a sixteenth of the backlog at most. Leaving it an eighth of the link, as beside heads, still overflowed the queue.
 - **That a quarter of duplicates was a safe point to stop.** With half of the guess wrong, an existing test of the bytes failed by 10%. It is now an eighth, and failed groups do not count.
 - **That the sender was all that bound.** Its thread is now idle three quarters of the time, and the week is only a third faster.
 

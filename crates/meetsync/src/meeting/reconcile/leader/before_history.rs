@@ -106,8 +106,10 @@ impl Leader {
             false => self.needs_heads(context.host, heads),
             true => heads.awaits_index() && self.open.values().any(|open| open.task.span == empty_span()),
         };
-        let waits_for_heads = !self.lookahead.is_lopsided && (are_heads_next || heads.have_priority(crossed));
-        if !waits_for_heads && !self.do_members_hold_up_stream(context) {
+        if self.do_members_hold_up_stream(context) {
+            return true;
+        }
+        if self.lookahead.is_lopsided || !(are_heads_next || heads.have_priority(crossed)) {
             self.history_beside_heads = None;
             return false;
         }

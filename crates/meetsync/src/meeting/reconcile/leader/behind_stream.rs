@@ -15,7 +15,7 @@ const AHEAD_BYTES_PER_ITEM: u64 = 8;
 
 impl Leader {
     /// Whether a nearly empty side is being filled over a fast link, and the stream only waits for the members. Beside the
-    /// search for so much history, those would be agreed last.
+    /// search for so much history the queue would overflow, and members that it dropped would be agreed last.
     pub(super) fn do_members_hold_up_stream(&self, context: &ExchangeContext) -> bool {
         let (caps, theirs) = (context.caps(), self.peer.items);
         let is_filling = |mine: u64| {
@@ -23,10 +23,11 @@ impl Leader {
             backlog >= caps.streamed_from.max(mine.min(theirs).saturating_mul(FULLER_BY))
                 && context.bytes_on_link() < backlog.saturating_mul(AHEAD_BYTES_PER_ITEM)
         };
+        let mut tasks = self.open.values().map(|open| &open.task).chain(self.queue.iter());
         self.lookahead.window(context) >= caps.streaming_window as u64
             && !context.is_limited()
-            && self.open.values().any(|open| open.task.tier() <= Tier::Members)
             && is_filling(self.items_at_first)
+            && tasks.any(|task| task.tier() <= Tier::Members)
     }
 
     pub(super) fn wait_for_stream(&mut self, context: &ExchangeContext) {
