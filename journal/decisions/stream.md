@@ -38,7 +38,8 @@ A week onto 3 million facts, on an idle AMD EPYC, with four cores for the receiv
 
 All rows with the stream but one let it run beside the heads on a quick link.
 
-FINAL
+Filling an empty device with 3.1 million facts was timed once for each build, beside other such runs. It took 128 s before, 98 s with B, and 68 s with B and 8 heaps. An import took 146 s with A, and 110 s with 8 heaps and 4 MiB kept. The runs with 8 heaps had fewer neighbours, which flatters them.
+**Every target is missed:** the product takes about 6 s for the week.
 
 - **IFMA** does not show above the noise there. On a Xeon's profile the batch equation fell from 1.1 to 0.7 times the square roots, which is 5% of the receiver's CPU. The library picks it at run time. No phone has it.
 - **More heaps** are the setting `ample_memory`. It is off, since filling then peaked at 145 MiB, and [a crowd takes more too](budget.md#sixty-four-hostile-peers).
