@@ -6,6 +6,7 @@ Status: open (wrong yes). It takes a fleet in which some devices still run 0.2.0
 
 A partial device gets other scopes' rosters only by comparing heads, and release 0.2.0 does not compare those with a partial peer. So the meeting is reported as `partial` with nothing unsettled, and leaves the agreement with an earlier witness standing. The answer names that witness, and its age is true.
 A whole device would deny the member after the same meeting. A partial device of 0.2.0 refused every such question. Revocations are not affected.
+A partial device that has met only such peers refuses about other scopes' teams as `not_agreed`. That advises a longer meeting, which does not help.
 
 | option | what it costs |
 | --- | --- |

@@ -6,8 +6,7 @@ from ..judge.rules import Trust
 from ..judge.verdicts import claims, possible_lengths, possible_notices
 from ..judge.visits import Visit
 from .lines import AS_WHOLE
-
-AFTER_AN_OLD_PEER = ". That peer is of the earlier release, and sends no roster of another scope (bug 9900)"
+from .old_peers import AFTER_AN_OLD_PEER, is_about_other_scope, is_of_0_2_0
 
 
 def check(history: History, findings: Findings) -> None:
@@ -47,7 +46,7 @@ def check_answer(history: History, findings: Findings, call: Call, visits: list[
     elif any(was_revoked_elsewhere(history, call, visit) for visit in visits):
         findings.count("contract, limits D and H: yeses for a key that was enrolled again after the witness had been met")
     else:
-        is_known = visits[-1].peer.is_old and "team" in call.args and not history.keeps_scope(call.run.device, call.args["team"])
+        is_known = is_about_other_scope(history, call) and is_of_0_2_0(visits[-1].peer)
         findings.require(False, AS_WHOLE, call, f"answered {call.body}, which the facts of {visits[-1].peer} rule out{AFTER_AN_OLD_PEER * is_known}")
 
 

@@ -12,6 +12,7 @@ from ..judge.reasons import QUESTIONS, may_be_revoked
 from ..judge.rules import Trust, within
 from .awaited import may_await
 from .lines import ANSWERS, HONEST, LOCAL
+from .old_peers import AFTER_AN_OLD_PEER, is_about_other_scope, is_of_0_2_0
 
 # Of the questions that follow a finished meeting with a witness. A thief's subtree and a lost past explain far fewer.
 MOST_REFUSED_SHARE = 0.5
@@ -144,7 +145,9 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)
                 is_new = reason == "not_agreed" and not is_answer_due(history, call, after, staleness.get("subtree"), despite_new_members=False)
-                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{AFTER_A_NEW_MEMBER * is_new}")
+                peers = [history.far_ends(meeting)[0] for meeting in meetings_that_make_due(history, call, after, staleness.get("subtree"))]
+                is_known = reason == "not_agreed" and is_about_other_scope(history, call) and all(map(is_of_0_2_0, peers))
+                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{AFTER_A_NEW_MEMBER * is_new}{AFTER_AN_OLD_PEER * is_known}")
         case _:
             is_true = False
     findings.require(is_true, HONEST, call, f"refused as {staleness}")
