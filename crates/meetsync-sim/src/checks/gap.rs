@@ -49,6 +49,11 @@ impl Observer {
         }
     }
 
+    /// The second folder's names of rosters are harmed. A store that is not confirmed cannot stand in for them.
+    pub fn has_lost_names(&mut self) {
+        self.gap.trouble_at = Some(self.time.now());
+    }
+
     /// It has said that its disk is full, in a meeting that `began` then.
     pub fn told_of_full_disk(&mut self, peer: Key, began: Duration) {
         if self.contacts.iter().filter(|it| it.peer == peer && it.began >= began).count() == 1 {
