@@ -912,5 +912,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9600](bug-9600-a-worker-drops-facts-and-answers-go-on.md) | A worker dropped facts unread, and old agreements went on answering | fixed |
 | [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
+| [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
+| [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
 
 <!-- to here -->

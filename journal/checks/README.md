@@ -106,3 +106,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [a-months-jobs](a-months-jobs.md) | A month's jobs by the manual alone, and the times of the main calls |
 | [check-of-the-faster-meeting](check-of-the-faster-meeting.md) | Runs, tallies and a depot's queue, and five fleets under faults |
 | [fourth-reading-of-changed-tests](fourth-reading-of-changed-tests.md) | The judges that those checks changed |
+| [check-of-lean-and-the-stream](check-of-lean-and-the-stream.md) | Lean devices against whole twins, cut streams, and kills ahead of a commit |

@@ -262,8 +262,10 @@ impl AnswerContext<'_> {
         &self,
         matters: impl Fn(&Awaited) -> crate::store::Result<bool>,
     ) -> Result<Option<Staleness>, NoAnswer> {
-        let fact = self.ledger.awaited(self.trust.view(), matters)?;
-        Ok(fact.and_then(|fact| Some(Staleness::FactAwaited { signer: *fact.chain.last()? })))
+        let view = self.trust.view();
+        // A root's revocation is awaited in the whole tree, which has no signer of its own.
+        let signer = |fact: Awaited| *fact.chain.last().unwrap_or(&view.roots()[0]);
+        Ok(self.ledger.awaited(view, matters)?.map(|fact| Staleness::FactAwaited { signer: signer(fact) }))
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {
