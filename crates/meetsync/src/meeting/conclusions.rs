@@ -23,7 +23,7 @@ pub struct Conclusions {
 impl Meeting {
     pub(crate) fn has_agreed_on_revoked_members(&self) -> bool {
         let all = Tier::of_mark(Role::Device).span();
-        self.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
+        self.common.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
     }
 }
 

@@ -1,6 +1,9 @@
 use super::codec::WireSpan;
+use super::exchange::Exchange;
 use super::fixture::{Fixture, members_secret};
 use super::leftovers::orphans::{OrphanSwap, Rest};
+use super::message::Message;
+use super::states::Exchanging;
 use super::*;
 use crate::store::address;
 
@@ -24,20 +27,21 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
     for (fails, outcome) in [(false, Outcome::Complete), (true, Outcome::Cut)] {
         let fixture = Fixture::new();
         let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
-        meeting.stage = Stage::Exchanging(Box::new(
+        meeting.state = State::Exchanging(Exchanging::new(
             Exchange::new(&host, fixture.parameters(Side::Dialer), Default::default()).unwrap(),
         ));
-        meeting.waiting.push_back(Message::Orphans(message::OrphanMessage::Same));
+        meeting.common.waiting.push_back(Message::Orphans(message::OrphanMessage::Same));
         meeting.handle_next(&host).unwrap();
         meeting
+            .common
             .waiting
             .push_back(Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true });
         meeting.run_step(&host, |meeting| {
             meeting.handle_next(&host)?;
             if fails { Err(StoreError::from(std::io::Error::other("a read failed")).into()) } else { Ok(()) }
         });
-        assert_eq!(meeting.report.outcome, outcome);
-        assert_eq!(meeting.report.fault, fails.then_some(Fault::Disk));
+        assert_eq!(meeting.common.report.outcome, outcome);
+        assert_eq!(meeting.common.report.fault, fails.then_some(Fault::Disk));
     }
 }
 
@@ -45,9 +49,9 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
 fn a_store_that_is_rewritten_in_the_middle_of_a_step_is_not_called_damaged() {
     let fixture = Fixture::new();
     let mut meeting = meeting(&fixture, Side::Dialer);
-    let host = Host { generation: Some(meeting.generation + 1), ..fixture.host() };
+    let host = Host { generation: Some(meeting.common.generation + 1), ..fixture.host() };
     meeting.run_step(&host, |_| Ok(host.view().map(drop)?));
-    let reason = meeting.report.reason.unwrap();
+    let reason = meeting.common.report.reason.unwrap();
     assert!(reason.contains("rewritten") && !reason.contains("damaged"), "{reason}");
 }
 

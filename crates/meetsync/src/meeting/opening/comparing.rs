@@ -12,7 +12,7 @@ use crate::meeting::codec::ShortId;
 use crate::meeting::limits::{ANNOUNCED_CELLS, MAX_GUESSED_REVOCATIONS};
 use crate::meeting::message::Announcement;
 use crate::meeting::reconcile::Difference;
-use crate::meeting::stages::Stage;
+use crate::meeting::states::State;
 use crate::meeting::{Host, Meeting, Result};
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Sketch, Sum};
@@ -55,11 +55,12 @@ impl Meeting {
     /// The time that it takes shows how far this device is ahead. So it needs the setting that shows this anyway.
     pub(in crate::meeting) fn compare_ahead(&mut self, host: &Host) {
         if host.long_first_flight
-            && !self.channel.is_live()
-            && matches!(self.stage, Stage::Handshake | Stage::AwaitingChain(_) | Stage::Exchanging(_))
-            && self.pipeline.pushed_bytes() == 0
-            && let Some(mine) = self.announced.as_mut().filter(|mine| mine.prepared.is_none())
-            && let Some(theirs) = self.unanswered.as_ref().and_then(Summary::of)
+            && !self.common.channel.is_live()
+            && matches!(self.state, State::Opening(_) | State::AwaitingChain(_) | State::Exchanging(_))
+            && self.common.pipeline.pushed_bytes() == 0
+            && let Some(mine) =
+                self.common.announcements.announced.as_mut().filter(|mine| mine.prepared.is_none())
+            && let Some(theirs) = self.common.announcements.unanswered.as_ref().and_then(Summary::of)
             && !host.share.is_contended()
             && let Some(view) = host.view().ok().filter(View::has_exact_sums)
         {

@@ -11,39 +11,41 @@ use itertools::Itertools;
 use super::eager::{self, Announced};
 use super::rewind::{Rewind, Step};
 use crate::fact::Fact;
+use crate::meeting::common::Common;
 use crate::meeting::limits::{FLIGHT_FRAME_BYTES, FLIGHT_FRAMES, FLIGHT_REVOCATIONS_AT_ONCE, SLOW_OPENING};
-use crate::meeting::stages::Stage;
 use crate::meeting::{Failure, Host, Meeting, Result};
 use crate::store::{self, StoreError, View};
 
-impl Meeting {
+impl Common {
     /// To be called before the announcement is written.
-    pub(in crate::meeting) fn invite_flight(&mut self, host: &Host) {
-        if let Some(announced) = self.announced.as_ref().filter(|_| host.long_first_flight) {
+    pub fn invite_flight(&mut self, host: &Host) {
+        if let Some(announced) = self.announcements.announced.as_ref().filter(|_| host.long_first_flight) {
             self.channel.invite_flight(announced.count);
         }
     }
+}
 
+impl Meeting {
     /// Answers the peer's invitation. It is only a shortcut, so a failed read is left for the next step to report.
     pub(in crate::meeting) fn send_flight(&mut self, host: &Host) {
         // On a slow link the wait for the handshake is short beside the airtime of the revocations.
-        if let Some(lacking) = self.channel.take_invitation()
-            && !matches!(self.stage, Stage::Over)
-            && host.now.saturating_sub(self.timeouts.started()) < SLOW_OPENING
-            && let Some(announced) = &mut self.announced
+        if let Some(lacking) = self.common.channel.take_invitation()
+            && !self.state.is_closed()
+            && host.now.saturating_sub(self.common.timeouts.started()) < SLOW_OPENING
+            && let Some(announced) = &mut self.common.announcements.announced
             && let Ok(frames) = host.view().and_then(|view| pack(&view, announced, lacking))
         {
-            self.channel.send_flight(frames);
+            self.common.channel.send_flight(frames);
         }
     }
 
     /// Takes the revocations of the peer's flight as if they had been announced.
     pub(in crate::meeting) fn hear_flight(&mut self, host: &Host) -> Result<()> {
         let mut revocations: Vec<Fact> = Vec::new();
-        for packed in self.channel.take_flight() {
+        for packed in self.common.channel.take_flight() {
             let heard = eager::hear(host, &packed);
             if let Err(Failure::Store(StoreError::Io(_))) = heard {
-                self.pipeline.note_dropped_unread();
+                self.common.pipeline.note_dropped_unread();
             }
             revocations.extend(heard?);
         }

@@ -2,6 +2,7 @@
 //! each side's decision on the other (`admission`).
 
 pub(super) mod admission;
+pub(super) mod announcements;
 pub(super) mod channel;
 mod comparing;
 pub(super) mod crowds;

@@ -12,7 +12,7 @@ use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, PUSHED_BY_TALLY, SLOW_OPENING,
 };
 use crate::meeting::message::{Announcement, Message};
-use crate::meeting::stages::Stage;
+use crate::meeting::states::State;
 use crate::meeting::{Host, Meeting, Result};
 use crate::store::{self, KeyFilter, Tally, View};
 
@@ -25,23 +25,23 @@ impl Meeting {
     /// Beside a flood the sketch takes long to fail, so the first revocations that the peer's tally calls for go ahead of the
     /// reply. Like announced ones, they wait for no commit. Returns whether there are any.
     pub(in crate::meeting) fn push_by_tally(&mut self, host: &Host) -> Result<bool> {
-        let (Stage::Exchanging(_), Some(mine), Some(theirs)) =
-            (&self.stage, &mut self.announced, &self.unanswered)
+        let (State::Exchanging(_), Some(mine), Some(theirs)) =
+            (&self.state, &mut self.common.announcements.announced, &self.common.announcements.unanswered)
         else {
             return Ok(false);
         };
-        if !self.channel.is_live() || std::mem::replace(&mut mine.has_pushed_by_tally, true) {
+        if !self.common.channel.is_live() || std::mem::replace(&mut mine.has_pushed_by_tally, true) {
             return Ok(false);
         }
         let view = host.view()?;
         let keys = lacked_keys(&view, mine, theirs)?;
         // One message is one commit, but a slow link may be cut before all of it has crossed.
-        let is_slow = host.now.saturating_sub(self.timeouts.started()) >= SLOW_OPENING;
+        let is_slow = host.now.saturating_sub(self.common.timeouts.started()) >= SLOW_OPENING;
         for keys in keys.chunks(if is_slow { EAGER_REVOCATIONS } else { PUSHED_BY_TALLY }) {
             let (packed, keys) =
                 eager::pack(&view, keys.iter().copied(), 2 * PUSHED_BY_TALLY * EAGER_BYTES_EACH)?;
             mine.keys.extend(keys);
-            self.outgoing.extend((!packed.is_empty()).then(|| Message::Latest(packed.into())));
+            self.common.outgoing.extend((!packed.is_empty()).then(|| Message::Latest(packed.into())));
         }
         Ok(!keys.is_empty())
     }

@@ -21,6 +21,8 @@ pub struct Refusing {
     /// The key of a peer that cannot read its store, and the meeting's salt.
     pub may_fetch: Option<(Key, [u8; 32])>,
     handing: Option<Box<Handing>>,
+    /// The meeting's secret may be an outsider's, and the peer has shown no member's chain. This side then shows none either.
+    pub is_wary: bool,
 }
 
 impl Refusing {

@@ -14,14 +14,15 @@ use super::last_words::Hearing;
 use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
-use crate::meeting::codec::List;
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::common::Common;
 use crate::meeting::limits::{
     ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
     MAX_HANDED_BEYOND,
 };
 use crate::meeting::message::{LastWords, Message};
-use crate::meeting::opening::admission;
-use crate::meeting::stages::Stage;
+use crate::meeting::opening::{admission, eager};
+use crate::meeting::states::{RevocationsOnly, State};
 use crate::meeting::{Failure, Host, Meeting, Result};
 use crate::revocations::Origin;
 use crate::store;
@@ -31,7 +32,8 @@ use crate::store::{Record, Subtree};
 #[derive(Default)]
 pub struct Listening {
     /// The store is sound, and only its disk fails reads. So what it has in memory can be passed on too.
-    pub is_outage: bool,
+    is_outage: bool,
+    has_announced: bool,
     has_handed_over: bool,
     has_said_bye: bool,
     salvage: Option<Salvage>,
@@ -41,6 +43,26 @@ pub struct Listening {
     carrier: Option<Subtree>,
     heard: usize,
     heard_beyond: usize,
+}
+
+/// What the peer has asked of the side that cannot read, in the messages of one call.
+struct Request {
+    wanted: Option<Vec<ShortId>>,
+    is_done: bool,
+}
+
+/// Begins a meeting with a peer that cannot read.
+pub fn hand_over_revocations(common: &mut Common, host: &Host) -> Result<Refusing> {
+    common.report.reason = Some(
+            "the peer cannot read its store, or has lost revocations, so only those were swapped; meet it again once it is repaired".into(),
+        );
+    common.outgoing.push_back(common.own.show_unasked(host)?);
+    common.outgoing.extend(handover(host)?);
+    // An earlier release takes this for the end.
+    common.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
+    let mut refusing = Refusing::listening(Some(Hearing::new(false)));
+    refusing.may_fetch = common.channel.peer().map(|peer| (peer, common.channel.salt()));
+    Ok(refusing)
 }
 
 /// What has no place among the final revocations follows in `LastWords`.
@@ -80,6 +102,102 @@ impl Listening {
         Self { is_outage, ..Self::default() }
     }
 
+    pub fn announce(&mut self, common: &mut Common, host: &Host) {
+        if !std::mem::replace(&mut self.has_announced, true) && self.is_outage {
+            // The latest need not wait for the handshake.
+            let announcement = host.view().and_then(|view| eager::announce(&view));
+            common.outgoing.extend(announcement.map(|(it, _)| Message::Announcement(it)));
+        }
+    }
+
+    /// Keeps the revocations among the `messages`.
+    fn take(&mut self, common: &mut Common, host: &Host, messages: Vec<Message>) -> Result<Request> {
+        let mut is_done = false;
+        let (peer, mut revocations, mut wanted) = (common.channel.peer(), Vec::new(), None);
+        for message in messages {
+            match (message, peer) {
+                (Message::Announcement(said), _)
+                    if !std::mem::replace(&mut common.announcements.has_heard, true) =>
+                {
+                    if said.latest.len() > ANNOUNCED_REVOCATIONS_BYTES {
+                        return Err(Failure::Protocol("it announces too much"));
+                    }
+                    host.ledger.keep_packed(Origin::Announcement, &said.latest);
+                }
+                (Message::Chain(shown), Some(peer))
+                    if !std::mem::replace(&mut self.has_heard_chain, true) =>
+                {
+                    self.carrier = admission::signed_chain(host, &peer, &shown);
+                }
+                (Message::Revocation(bytes), _) if self.heard < MAX_FINAL_REVOCATIONS => {
+                    self.heard += 1;
+                    revocations.extend(Fact::decode(&bytes));
+                }
+                (Message::LastWords(LastWords::Revocations(facts)), _) if self.takes_more_beyond() => {
+                    self.heard_beyond += FURTHER_AT_ONCE;
+                    let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
+                    revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
+                }
+                (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
+                (Message::LastWords(LastWords::Names(List(names))), _) if self.fetching.is_some() => {
+                    self.fetching.iter_mut().for_each(|fetching| fetching.hear(&names))
+                }
+                // It is done.
+                _ => is_done = true,
+            }
+        }
+        let carrier = self.carrier.as_ref().map(|chain| &chain[..]);
+        match self.fetching.as_mut().filter(|fetching| fetching.is_asking()).zip(carrier) {
+            Some((fetching, chain)) => {
+                let useful_bytes = fetching.take(host, revocations, chain);
+                common.handed_bytes += useful_bytes as u64;
+                common.allow_stranger(useful_bytes);
+            }
+            None => host.ledger.keep_unchecked(&revocations, carrier),
+        }
+        Ok(Request { wanted, is_done })
+    }
+
+    /// Passes on this side's revocations, and returns whether the meeting is over.
+    fn answer(&mut self, common: &mut Common, host: &Host, request: Request) -> Result<bool> {
+        let Request { wanted, mut is_done } = request;
+        let carrier = self.carrier.as_ref().map(|chain| &chain[..]);
+        let latest = |most| {
+            let stored = if self.is_outage { still_readable(host, most) } else { Vec::new() };
+            host.ledger
+                .home
+                .latest_revocations(most)
+                .into_iter()
+                .interleave(stored)
+                .unique_by(Fact::id)
+                .collect_vec()
+        };
+        if !std::mem::replace(&mut self.has_handed_over, true) {
+            common.outgoing.extend(admission::that_fit(latest(MAX_FINAL_REVOCATIONS).iter()));
+        }
+        if let Some(wanted) = wanted.filter(|_| !self.has_said_bye) {
+            let begin = || Salvage::new(host, latest(FURTHER_NAMED), common.channel.salt());
+            let mut turn = self.salvage.get_or_insert_with(begin).answer(host, &wanted);
+            // A peer that had none beyond the final revocations has no more.
+            let has_room = || carrier.is_some_and(|chain| host.ledger.room_for_fetched(chain) > 0);
+            if turn.is_none() && self.heard_beyond > 0 && has_room() {
+                if self.fetching.is_none() {
+                    common.allow_stranger(fetching::ADVANCE_BYTES);
+                }
+                turn = self.fetching.get_or_insert_default().next_turn(host)?;
+            }
+            match turn {
+                Some(turn) => common.outgoing.extend(turn),
+                None => is_done = true,
+            }
+        }
+        let says_bye = is_done || common.channel.is_peer_unreadable();
+        if says_bye && !std::mem::replace(&mut self.has_said_bye, true) {
+            common.outgoing.push_back(Message::Bye);
+        }
+        Ok(is_done)
+    }
+
     fn takes_more_beyond(&self) -> bool {
         self.heard_beyond < MAX_HANDED_BEYOND || self.fetching.as_ref().is_some_and(Fetching::is_asking)
     }
@@ -105,99 +223,18 @@ fn readable(records: impl Iterator<Item = store::Result<Record>>, most: usize) -
 }
 
 impl Meeting {
-    pub(in crate::meeting) fn hand_over_revocations(&mut self, host: &Host) -> Result<()> {
-        self.report.reason = Some(
-            "the peer cannot read its store, or has lost revocations, so only those were swapped; meet it again once it is repaired".into(),
-        );
-        self.outgoing.push_back(self.own.show_unasked(host)?);
-        self.outgoing.extend(handover(host)?);
-        // An earlier release takes this for the end.
-        self.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
-        let mut refusing = Refusing::listening(Some(Hearing::new(false)));
-        refusing.may_fetch = self.channel.peer().map(|peer| (peer, self.channel.salt()));
-        self.stage = Stage::Refusing(refusing);
-        Ok(())
-    }
-
     pub(in crate::meeting) fn listen(&mut self, host: &Host, messages: Vec<Message>) -> Result<()> {
-        let Some(listening) = &mut self.listening else { return Ok(()) };
-        let (peer, mut revocations, mut wanted) = (self.channel.peer(), Vec::new(), None);
-        for message in messages {
-            match (message, peer) {
-                (Message::Announcement(said), _) if !std::mem::replace(&mut self.has_heard, true) => {
-                    if said.latest.len() > ANNOUNCED_REVOCATIONS_BYTES {
-                        return Err(Failure::Protocol("it announces too much"));
-                    }
-                    host.ledger.keep_packed(Origin::Announcement, &said.latest);
-                }
-                (Message::Chain(shown), Some(peer))
-                    if !std::mem::replace(&mut listening.has_heard_chain, true) =>
-                {
-                    listening.carrier = admission::signed_chain(host, &peer, &shown);
-                }
-                (Message::Revocation(bytes), _) if listening.heard < MAX_FINAL_REVOCATIONS => {
-                    listening.heard += 1;
-                    revocations.extend(Fact::decode(&bytes));
-                }
-                (Message::LastWords(LastWords::Revocations(facts)), _) if listening.takes_more_beyond() => {
-                    listening.heard_beyond += FURTHER_AT_ONCE;
-                    let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
-                    revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
-                }
-                (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
-                (Message::LastWords(LastWords::Names(List(names))), _) if listening.fetching.is_some() => {
-                    listening.fetching.iter_mut().for_each(|fetching| fetching.hear(&names))
-                }
-                // It is done.
-                _ => self.stage = Stage::Over,
-            }
-        }
-        let carrier = listening.carrier.as_ref().map(|chain| &chain[..]);
-        match listening.fetching.as_mut().filter(|fetching| fetching.is_asking()).zip(carrier) {
-            Some((fetching, chain)) => {
-                let useful_bytes = fetching.take(host, revocations, chain);
-                self.handed_bytes += useful_bytes as u64;
-                self.strangers_bytes = self.strangers_bytes.map(|left| left + useful_bytes);
-            }
-            None => host.ledger.keep_unchecked(&revocations, carrier),
-        }
-        let latest = |most| {
-            let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
-            host.ledger
-                .home
-                .latest_revocations(most)
-                .into_iter()
-                .interleave(stored)
-                .unique_by(Fact::id)
-                .collect_vec()
-        };
-        // They do not fit a listener's first flight, and the meeting could be over before its next.
-        if peer.is_none() || !self.channel.is_live() {
+        let State::RevocationsOnly(RevocationsOnly::Listening(listening)) = &mut self.state else {
             return Ok(());
+        };
+        let request = listening.take(&mut self.common, host, messages)?;
+        // The revocations do not fit a listener's first flight, and the meeting could be over before its next.
+        let can_answer = self.common.channel.is_live();
+        let is_done =
+            if can_answer { listening.answer(&mut self.common, host, request)? } else { request.is_done };
+        if is_done {
+            self.state.close();
         }
-        if !std::mem::replace(&mut listening.has_handed_over, true) {
-            self.outgoing.extend(admission::that_fit(latest(MAX_FINAL_REVOCATIONS).iter()));
-        }
-        if let Some(wanted) = wanted.filter(|_| !listening.has_said_bye) {
-            let begin = || Salvage::new(host, latest(FURTHER_NAMED), self.channel.salt());
-            let mut turn = listening.salvage.get_or_insert_with(begin).answer(host, &wanted);
-            // A peer that had none beyond the final revocations has no more.
-            let has_room = || carrier.is_some_and(|chain| host.ledger.room_for_fetched(chain) > 0);
-            if turn.is_none() && listening.heard_beyond > 0 && has_room() {
-                if listening.fetching.is_none() {
-                    self.strangers_bytes = self.strangers_bytes.map(|left| left + fetching::ADVANCE_BYTES);
-                }
-                turn = listening.fetching.get_or_insert_default().next_turn(host)?;
-            }
-            match turn {
-                Some(turn) => self.outgoing.extend(turn),
-                None => self.stage = Stage::Over,
-            }
-        }
-        let is_done = matches!(self.stage, Stage::Over) || self.channel.is_peer_unreadable();
-        if is_done && !std::mem::replace(&mut listening.has_said_bye, true) {
-            self.outgoing.push_back(Message::Bye);
-        }
-        self.yield_turn(host, 0)
+        if can_answer { self.yield_turn(host, 0) } else { Ok(()) }
     }
 }

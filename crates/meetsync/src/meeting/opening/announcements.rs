@@ -1,0 +1,88 @@
+//! Keeps track of the two announcements of a meeting: takes the revocations in the peer's, and has the exchange answer it.
+
+use itertools::Itertools;
+
+use super::eager::{self, Announced};
+use super::early::EarlyReading;
+use crate::fact::{Fact, Key};
+use crate::meeting::message::Announcement;
+use crate::meeting::states::State;
+use crate::meeting::{Failure, Host, Meeting, Result, limits};
+use crate::revocations::Origin;
+
+#[derive(Default)]
+pub struct Announcements {
+    /// What this side has announced, until it has answered the peer's announcement.
+    pub announced: Option<Announced>,
+    /// Whether the peer's announcement has arrived. `unanswered` holds it until it has been answered.
+    pub has_heard: bool,
+    pub unanswered: Option<Announcement>,
+    pub early: EarlyReading,
+    /// The keys of the peer's announced revocations that were given to the pipeline.
+    heard_keys: Vec<Key>,
+}
+
+impl Announcements {
+    /// They are a round of syncs before their commit ends, and the reply need not wait for that round.
+    pub fn are_in_force(&self, host: &Host) -> Result<bool> {
+        let view = host.view()?;
+        Ok(self
+            .heard_keys
+            .iter()
+            .map(|key| view.is_revoked(key))
+            .process_results(|mut all| all.all(|it| it))?)
+    }
+}
+
+impl Meeting {
+    /// Takes the revocations in the peer's announcement, whoever the peer turns out to be.
+    pub(in crate::meeting) fn hear(&mut self, host: &Host, announcement: Announcement) -> Result<()> {
+        if std::mem::replace(&mut self.common.announcements.has_heard, true) {
+            return Ok(());
+        }
+        if announcement.latest.len() > limits::ANNOUNCED_REVOCATIONS_BYTES {
+            return Err(Failure::Protocol("it announces too much"));
+        }
+        let unreadable =
+            if let State::Opening(opening) = &mut self.state { opening.take_error() } else { None };
+        let heard = match unreadable {
+            Some(error) => Err(error.into()),
+            None => eager::hear(host, &announcement.latest),
+        };
+        if let Err(Failure::Store(_)) = &heard {
+            host.ledger.keep_packed(Origin::Announcement, &announcement.latest);
+        }
+        // Nearly always all are known, and the meeting then need not wait for a worker.
+        let is_known = |key| host.view().and_then(|view| view.is_revoked(&key)).unwrap_or(false);
+        let is_news = |it: &Fact| {
+            !self.common.announcements.early.has_taken(it) && !it.revoked_key().is_some_and(is_known)
+        };
+        let revocations = heard?.into_iter().filter(is_news).collect();
+        self.common.announcements.unanswered = Some(announcement);
+        self.take_announced(host, revocations)
+    }
+
+    /// Takes the revocations of an announcement that is still arriving.
+    pub(in crate::meeting) fn hear_early(&mut self, host: &Host) {
+        if self.state.uses_store()
+            && let Some(revocations) = self.common.announcements.early.read(host, &self.common.channel)
+        {
+            self.run_step(host, |meeting| meeting.take_announced(host, revocations));
+        }
+    }
+
+    pub(super) fn take_announced(&mut self, host: &Host, revocations: Vec<Fact>) -> Result<()> {
+        self.common.announcements.heard_keys.extend(revocations.iter().filter_map(Fact::revoked_key));
+        self.common.pipeline.queue_pushed(host, revocations);
+        self.commit_pushed_if_alone(host)
+    }
+
+    pub(in crate::meeting) fn answer_announcement(&mut self, host: &Host) -> Result<()> {
+        let Some(exchange) = self.state.exchange_mut() else { return Ok(()) };
+        if let Some(theirs) = self.common.announcements.unanswered.take_if(|_| self.common.channel.is_live())
+        {
+            exchange.answer(host, self.common.announcements.announced.take(), &theirs)?;
+        }
+        Ok(())
+    }
+}

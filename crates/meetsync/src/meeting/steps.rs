@@ -1,0 +1,83 @@
+//! Runs the steps of a meeting: each within its timeout and its share of memory, and a failed one ends the meeting.
+
+use super::message::Message;
+use super::{Failure, Fault, Host, Meeting, Outcome, Result};
+use crate::store::StoreError;
+
+impl Meeting {
+    /// Runs one step, unless the meeting has ended, and ends it if that fails.
+    pub(super) fn run_step(&mut self, host: &Host, step: impl FnOnce(&mut Self) -> Result<()>) {
+        if self.state.is_closed() {
+            return;
+        }
+        let timed_out = self.time_left(host).is_zero();
+        let result = if timed_out {
+            Err(Failure::GaveUp(Fault::Link, "nothing moved for too long"))
+        } else {
+            step(self)
+        };
+        // What has crossed is kept.
+        let is_unsettled = result.is_err() && self.is_taking_facts() && self.settle(host).is_err();
+        if let Some(exchange) = self.state.exchange_mut()
+            && (is_unsettled || matches!(result, Err(Failure::Store(_))))
+        {
+            exchange.note_interruption();
+        }
+        if let Err(Failure::Store(StoreError::Io(_))) = &result {
+            host.ledger.store().note_failed_meeting();
+        }
+        self.update_report(host);
+        if let Err(failure) = result {
+            self.note_cut(host);
+            self.fail(&failure);
+        }
+    }
+
+    /// Accounts for the meeting's memory and `in_hand` bytes more, and lets other meetings take a turn.
+    pub(super) fn yield_turn(&self, host: &Host, in_hand: usize) -> Result<()> {
+        if host.share.hold(self.subtree(), self.memory_bytes() + in_hand) {
+            host.yield_turn()
+        } else {
+            Err(Failure::NO_MEMORY)
+        }
+    }
+
+    /// Brings the report up to date with the exchange.
+    pub(super) fn update_report(&mut self, host: &Host) {
+        let Some(exchange) = self.state.exchange_mut() else { return };
+        self.common.timeouts.moved(host.now, exchange.useful_bytes());
+        exchange.report_to(host, &mut self.common.report, &mut self.common.findings);
+        self.common.conclusions.update(host, exchange, &mut self.common.report, &mut self.common.findings);
+    }
+
+    pub(super) fn note_cut(&self, host: &Host) {
+        if let Some(exchange) = self.state.exchange() {
+            exchange.note_cut(host);
+        }
+    }
+
+    pub(super) fn end(&mut self, host: &Host) {
+        self.update_report(host);
+        self.state.close();
+    }
+
+    pub(super) fn fail(&mut self, failure: &Failure) {
+        if self.common.channel.is_confirmed() {
+            tracing::debug!(%failure, peer = ?self.common.channel.peer(), "a meeting failed");
+        }
+        self.common.report.reason.get_or_insert_with(|| failure.to_string());
+        if self.common.report.outcome == Outcome::Cut {
+            self.common.report.fault.get_or_insert(failure.fault());
+        }
+        if let Some(exchange) = self.state.exchange_mut() {
+            self.common.waiting.extend(exchange.take_held());
+            if matches!(failure, Failure::Store(StoreError::Io(_)))
+                && self.common.waiting.iter().any(Message::carries_facts)
+            {
+                self.common.pipeline.note_dropped_unread();
+            }
+        }
+        self.common.outgoing.clear();
+        self.state.close();
+    }
+}
