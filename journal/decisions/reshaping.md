@@ -76,3 +76,33 @@ So it would add about 100 lines (estimate), where the review expected to save 30
 The constants stay beside the code that explains them, in `fact/limits.rs`, `meeting/limits.rs`, `caps.rs` and the settings. `tests/library/limits.rs` is the one table that ties them to the manual: 40 rows of `caps.md` and `protocol.md`, and every field of `Caps`. It found no drift. The rows whose values are private constants elsewhere are not covered.
 
 Assertions on the manifest and on the order of a table's entries were rejected: a hostile snapshot can break both under good checksums, and bad input must give an error.
+
+## The states of a meeting
+
+`Meeting` had a `Stage` of six variants, and beside it four fields that were states too: `listening`, `unreadable`, `suspended` and `is_wary`. Only the order of the calls kept a meeting from being, for example, both wary and exchanging, or both unreadable and suspended. It now holds one `State` of five variants, and `Common`.
+
+| | before | after |
+| --- | --- | --- |
+| fields of `Meeting` | 28 | 3: its id, its state, and `Common` |
+| fields that every state has | 28 | 16 in `Common`, of which one holds five about the two announcements |
+| lines of `meeting/mod.rs` | 825 | 296 |
+| files that hold the state machine | 2 | 14, and the longest new one has 180 lines |
+| lines of `meeting/`, with unit tests | 21,655 | 22,180 |
+
+This step was made after those in the first table, whose totals do not include it. The 525 further lines are the new files' heads and imports, the types of the states, and the methods that say which state has what.
+
+| field | where it went |
+| --- | --- |
+| `has_announced`, `unreadable` | variants of `Opening`. The side that cannot read has a flag of its own for its announcement |
+| `is_wary` | a variant of `Opening`, a cause of `AwaitingChain`, and a flag of `Refusing`, since a refused stranger may still ask for this side's chain. An exchange cannot be wary |
+| `suspended` | another cause of `AwaitingChain`, so a meeting cannot be both wary and suspended |
+| `listening` | a role of `RevocationsOnly`, beside `Refusing` and `HandingOver` |
+| `peer_checked_at` | `Exchanging` |
+
+**`Closed` is not empty.** A meeting that ended while it was suspended or listening used to keep that data, and its memory was counted until the meeting was dropped. Freeing it at once would be simpler, but would change what the memory budget sees. So `Closed` keeps it, which costs about 40 lines.
+
+**Transitions are not `self -> State`, as they are in rustls.** A step that fails must still find its exchange, to commit what has crossed and to report it. So the states work on `&mut Common`, and the transitions that can fail halfway are methods of `Meeting`. The compiler therefore checks which data a state has, but not which state may follow which.
+
+Two `Option`s stay in `Common` although they tell of the past: `strangers_bytes` and `peers_chains`. Both outlive the state that sets them.
+
+**Evidence.** The simulator's 500 seeds had the fingerprint `6b714cc4185e3a77` before and after. Two log lines, "sending" and "a meeting failed", now name the modules `meeting::sending` and `meeting::steps` as their source.
