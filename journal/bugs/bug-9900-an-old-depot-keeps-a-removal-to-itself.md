@@ -2,7 +2,7 @@
 
 Status: open (wrong yes). It takes a fleet in which some devices still run 0.2.0. A partial device finishes a meeting with such a device, which holds the removal of a member in a scope that one of them does not keep. The partial device does not get that roster, and allows the member until it meets a holder of this release, or its last such witness's period ends. Upgrade depots and drivers before any device with `keep`.
 
-**Found by** [an independent check](../checks/check-of-lean-and-the-stream.md). In a fleet of 14 devices, two of them old, it was 9 of 4,200 answers about other regions' teams.
+**Found by** [an independent check](../checks/check-of-lean-and-the-stream.md). In a fleet of 13 devices, two of them old, it was 9 of 4,200 answers about other regions' teams.
 
 A partial device gets other scopes' rosters only by comparing heads, and release 0.2.0 does not compare those with a partial peer. So the meeting is reported as `partial` with nothing unsettled, and leaves the agreement with an earlier witness standing. The answer names that witness, and its age is true.
 A whole device would deny the member after the same meeting. A partial device of 0.2.0 refused every such question. Revocations are not affected.

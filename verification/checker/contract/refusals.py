@@ -145,8 +145,8 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)
                 is_new = reason == "not_agreed" and not is_answer_due(history, call, after, staleness.get("subtree"), despite_new_members=False)
-                peers = [history.far_ends(meeting)[0] for meeting in meetings_that_make_due(history, call, after, staleness.get("subtree"))]
-                is_known = reason == "not_agreed" and is_about_other_scope(history, call) and all(map(is_of_0_2_0, peers))
+                far = [history.far_ends(meeting)[0] for meeting in meetings_that_make_due(history, call, after, staleness.get("subtree"))]
+                is_known = reason == "not_agreed" and is_about_other_scope(history, call) and all(map(is_of_0_2_0, far))
                 findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{AFTER_A_NEW_MEMBER * is_new}{AFTER_AN_OLD_PEER * is_known}")
         case _:
             is_true = False

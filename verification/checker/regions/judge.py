@@ -173,10 +173,22 @@ class Judge:
                 if self.is_full[taker] and not self.kinds[giver]["is_old"] and not self.kinds[taker]["is_old"]:
                     self.change(taker, event, missed=given & self.rules.all_rosters, missed_until=event["t0"] + self.period)
                 continue
+            if report["outcome"] == "complete":
+                self.check_arrived(event, giver, taker)
             if any(self.kinds[name]["is_old"] for name in pair):
                 unkept = (facts for team, facts in self.rules.rosters.items() if not all(self.keeps(name, team) for name in pair))
                 given &= ~self.rules.mask(fact["id"] for facts in unkept for fact in facts)
             self.give(taker, event, given, before[giver].facts & ~unshared)
+
+    def check_arrived(self, meeting: Event, giver: str, taker: str) -> None:
+        runs = {meeting["dev"]: meeting["run"], meeting["peer"]: meeting["peer_run"]}
+        given = [each["mask"] for each in self.listings[giver, runs[giver]] if each["t1"] < meeting["t0"]]
+        held = next((each["mask"] for each in self.listings[taker, runs[taker]] if each["t0"] > meeting["t1"]), None)
+        if given and held is not None:
+            missing = given[-1] & ~held & self.rules.all_rosters
+            rosters = [self.rules.facts[id] for id, bit in self.rules.bit.items() if bit & missing] if missing else []
+            self.counts["sides of complete meetings"] += 1
+            self.require(not self.rules.live(rosters, held | given[-1]), "a complete meeting has left a live roster behind", meeting)
 
     def states(self, call: Event) -> Iterator[int]:
         """What the device can have held. There are none unless one store was listed before and after the call."""
