@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Figures;
 use super::merged::Merged;
-use crate::history::MeetingRecord;
+use crate::history::{MeetingRecord, Sample};
 use crate::schedule::is_long_enough;
 use crate::script::Kind;
 
@@ -42,6 +42,8 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
     add("on a busy machine", &|step, _| is_busy(merged, step));
     add("on quiet machines", &|step, _| !is_busy(merged, step));
     add("quiet, and with no flood", &|step, m| !is_busy(merged, step) && m.floods.is_empty());
+    add("with 10% steal or more", &|step, _| has_steal(merged, step));
+    add("with less steal", &|step, _| !has_steal(merged, step));
     add("beside another meeting", &|_, m| m.overlapped);
     add("with an earlier release", &|step, _| merged.has_earlier_release(step));
     add("with a partial device", &|step, _| merged.has(step, Kind::is_partial));
@@ -63,12 +65,21 @@ pub fn is_on_flash(merged: &Merged, step: usize) -> bool {
     nodes.into_iter().any(|node| merged.machines[merged.machine_of(node)].fsync_ms.is_some())
 }
 
-/// Whether the machine of either side was busy in the sample that covers a meeting's link-up.
 pub fn is_busy(merged: &Merged, step: usize) -> bool {
+    is_either_machine(merged, step, |sample| sample.machine_busy_percent >= BUSY_PERCENT)
+}
+
+/// Whether the host of a virtual machine kept a tenth of its cores' time or more.
+pub fn has_steal(merged: &Merged, step: usize) -> bool {
+    is_either_machine(merged, step, |sample| sample.machine.stolen * 10 >= sample.machine.total().max(1))
+}
+
+/// By the samples that cover a meeting's link-up.
+fn is_either_machine(merged: &Merged, step: usize, is_so: fn(&Sample) -> bool) -> bool {
     let up = merged.during(step).start;
     merged.script.steps[step].nodes().into_iter().any(|node| {
         let samples = &merged.machines[merged.machine_of(node)].samples;
         let covering = samples.get(samples.partition_point(|sample| sample.at < up));
-        covering.is_some_and(|sample| sample.machine_busy_percent >= BUSY_PERCENT)
+        covering.is_some_and(is_so)
     })
 }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::groups::{is_busy, is_on_flash};
+use super::groups::{has_steal, is_busy, is_on_flash};
 use super::merged::Merged;
 use super::{Rows, median, rounded};
 use crate::history::MeetingRecord;
@@ -64,6 +64,7 @@ impl Slowest {
         add_share("% that missed", &|(_, m)| m.revoked_ms.is_none());
         add_share("% beside a flood", &|(_, m)| !m.floods.is_empty());
         add_share("% on a busy machine", &|&(step, _)| is_busy(merged, step));
+        add_share("% with 10% steal or more", &|&(step, _)| has_steal(merged, step));
         add_share("% beside another meeting", &|(_, m)| m.overlapped);
         add_share("% with over 3 keys", &|(_, m)| m.carried > 3);
         add_share("% with an earlier release", &|&(step, _)| merged.has_earlier_release(step));

@@ -5,6 +5,7 @@ use std::fmt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::groups::has_steal;
 use super::merged::{MachineLife, Merged};
 use super::spread::Spreading;
 use super::{Ratio, median, rounded};
@@ -32,7 +33,15 @@ impl TimeTable {
     pub fn of(merged: &Merged, spreading: &Spreading) -> Self {
         let held = merged.meetings().filter(|(_, m)| m.was_held() && m.outcome != Outcome::Refused);
         let held = held.collect_vec();
-        Self(vec![revocations(merged, &held), meetings(&held), phases(merged, spreading), machines(merged)])
+        let mut sections = vec![revocations(merged, &held), meetings(&held)];
+        let undisturbed = held.iter().copied().filter(|&(step, _)| !has_steal(merged, step)).collect_vec();
+        if undisturbed.len() < held.len() {
+            let again = |section| Section { title: "  the same, with under 10% steal".into(), ..section };
+            sections.insert(1, again(revocations(merged, &undisturbed)));
+            sections.push(again(meetings(&undisturbed)));
+        }
+        sections.extend([phases(merged, spreading), machines(merged)]);
+        Self(sections)
     }
 }
 
@@ -148,7 +157,7 @@ fn machines(merged: &Merged) -> Section {
     add("  tunnels, the kernel's workers and other programs", |it| {
         (it.machine.busy() - it.machine.stolen).saturating_sub(it.devices_cpu_ms + it.lab_cpu_ms)
     });
-    add("  kept by the host", |it| it.machine.stolen);
+    add("  steal: kept by the host", |it| it.machine.stolen);
     add("  of all those, sending: the network's interrupts", |it| it.machine.interrupts);
     add("idle, waiting for the disk", |it| it.machine.disk);
     add("idle, waiting for a meeting or its link", |it| it.machine.idle);
