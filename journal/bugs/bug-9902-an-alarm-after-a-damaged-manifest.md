@@ -8,4 +8,6 @@ The device had met nobody. Its manifest was cut short, it was killed, and it rep
 
 **The cause is not shown.** The likely one: the log alone had some of its first revocations, since neither the home nor its names had room. A repaired store that has not caught up then counts as lost (`is_uncopied` in `revocations/home/applying.rs`), although the repair had kept every record.
 
+Seed 99103067 with `--resuming` ends in the same alarm, with a home of 32 bytes, after a wipe, a provisioning and kills. Only the design's judge fails it. It may have another cause.
+
 **Test.** `a_damaged_manifest_raises_no_alarm` is marked. A change of the meeting may give the seed another story.

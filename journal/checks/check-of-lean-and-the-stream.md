@@ -46,12 +46,14 @@ So other scopes cost eight points more than a kept team, all of it as `not_kept`
 | lean devices alone | 1,500 of `--partial`, from 99000000 | none |
 | all three mechanisms | 1,200 in all seven modes, from 99100000 | four, below |
 | the same, with this check's fixes | 1,600 in all seven modes, from 99101200 | none. Seed 99101200 of `--behind` was stopped unfinished, in a meeting of a large backlog that was still moving |
+| the same, with the judge of the gap narrowed | 100 of `--resuming`, from 99103000 | one, below |
 
 | seed | cause | what was done |
 | --- | --- | --- |
 | 99100001 | Bug 9901 | Fixed |
-| 99100127 `--wide-damage`, 99101145 `--resuming` | The file with the rosters' names was lost while the store was not confirmed. That now opens a gap, which the design's judge did not know. The contract's judge passed the first, and was not tried alone on the second | The judge takes harm to that file as a cause, whether or not the store is confirmed. The manual says it too |
+| 99100127 `--wide-damage`, 99101145 `--resuming` | The file with the rosters' names was lost while the store was not confirmed. That now opens a gap, which the design's judge did not know. The contract's judge passed the first, and was not tried alone on the second | The judge takes harm to that file as a cause once it has then seen the store unconfirmed. The manual says it too |
 | 99100503 `--behind` | Bug 9902, whose cause is not shown | Marked |
+| 99103067 `--resuming` | The same alarm on a tiny home, after a wipe, a provisioning and kills. The contract's judge passes it under limit C, and the design's fails it. It also fails without this check's fixes | Noted under bug 9902, and not traced further |
 
 Seeds 99100001, 99100127 and 99100503 were also run without the stream and without revocations ahead of a commit, and failed there too.
 

@@ -15,6 +15,8 @@ pub struct GapWatch {
     met: BTreeSet<Key>,
     /// When a disk was last seen to be short of room, to fail or to be harmed, or the device died in a call.
     trouble_at: Option<Duration>,
+    /// The second folder's names of rosters have been harmed.
+    pub has_lost_names: bool,
     faults_seen: u64,
 }
 
@@ -28,6 +30,13 @@ impl GapWatch {
     /// Its file may be lost or never written, or its operator has spoken.
     pub fn may_be_forgotten(&mut self) {
         self.told.clear();
+    }
+
+    /// Such a store cannot stand in for lost names.
+    pub fn note_unconfirmed(&mut self, now: Duration) {
+        if std::mem::take(&mut self.has_lost_names) {
+            self.trouble_at = Some(now);
+        }
     }
 
     /// `faults` is a count that grows with each, or `None` while one lasts.
@@ -47,11 +56,6 @@ impl Observer {
         if may_lack_names {
             self.gap.trouble_at = Some(self.time.now());
         }
-    }
-
-    /// The second folder's names of rosters are harmed. A store that is not confirmed cannot stand in for them.
-    pub fn has_lost_names(&mut self) {
-        self.gap.trouble_at = Some(self.time.now());
     }
 
     /// It has said that its disk is full, in a meeting that `began` then.

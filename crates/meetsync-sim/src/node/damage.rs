@@ -126,9 +126,7 @@ impl Node {
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
             self.harmed_homes[1] |= is_home(&place);
-            if place.starts_with("acknowledged") {
-                self.observer.has_lost_names();
-            }
+            self.observer.gap.has_lost_names |= place.starts_with("acknowledged");
             self.note_losses_at_home(&images, Some(corruption));
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
