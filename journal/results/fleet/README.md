@@ -1,5 +1,9 @@
 # Whole fleets
 
+## 4,000 devices on one machine
+
+[Two runs of 4,000, and two of 2,000 lean devices](../../decisions/four-thousand.md), were held against six checks. None passed all. Here are [their summaries](4000-devices).
+
 ## 3,000 devices on one machine
 
 One run of `5aca06d7`, with 3 million facts each, both floods, and an hour of schedule: 17,396 meetings in 19.5 minutes. It broke no promise, and **missed three of the five checks**.

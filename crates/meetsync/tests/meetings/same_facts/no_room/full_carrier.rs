@@ -9,6 +9,7 @@ use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
+use super::super::partial_devices::keeping;
 use super::stage::{Node, TEAM_BYTES, junk, raise};
 use super::unnamed::{enrollments, revoked, trusted};
 
@@ -57,6 +58,20 @@ fn thousands_cross_in_one_meeting_and_the_next_is_short() {
         [&first, &second].iter().for_each(|meeting| _ = meeting.assert_both(Outcome::Partial));
         assert!(second.bytes < first.bytes / 5, "{} bytes after {}", second.bytes, first.bytes);
     });
+}
+
+#[test]
+#[should_panic(expected = "revoked subkeys of a scope that it does not keep")] // Known issue: bug 9000.
+fn a_partial_device_fetches_none_of_another_scope() {
+    let net = Network::new();
+    let (keys, _, all) = subkeys(&net, 1, 2000);
+    let carrier = full_carrier(&net, &all);
+    let phone = Device::join(net.platform(), net.teams[16][4].identity(), keeping(&["r1/t16"])).unwrap();
+    let news = net.enroll(&net.teams[0][0], Role::Device);
+    give(&phone, &[&net.coordinators[0], &net.teams[0][0], &news].map(Member::enrollment));
+    meet_for(&net, [&phone, &carrier], 60_000);
+    let held = held(&phone, &keys);
+    assert!(held == 0, "it took {held} revoked subkeys of a scope that it does not keep");
 }
 
 /// The device has revoked keys of its own all over the subtree, so no part ever becomes alike.
