@@ -1,6 +1,6 @@
 # Why a fleet's meetings take a second flight
 
-**Nothing here is in the product.** [The patch](the-second-flight.patch) is a prototype that has run only in virtual time. Nobody else has attacked it.
+**Nothing here is in the product.** [The patch](the-second-flight.patch) is a prototype that has run only in virtual time. Nobody else has attacked it. It was made and tested on 6238710f. Its one hunk in `meeting/mod.rs` must now be applied by hand, in `meeting/opening/announcements.rs`.
 
 ## The problem
 
