@@ -35,7 +35,9 @@ We first took "the same holder for 3 ms" as the sign of a long hold. A peer's co
 
 ## What it gains
 
-The row `busy` with 3 million facts and seed 5, in runs of 60 meetings at the highest ordinary priority. The machine had a load of 110 to 210, so the device got only 53 to 69% of its two cores. **The target of 1.2 is not shown.**
+[On a machine of its own](../results/against-0.2.0.md), the slowest 1% of 302 meetings took 1.77 to 2.90 round trips until the answer, against 3.96 to 5.77 for release 0.2.0. **The target of 1.2 is missed.**
+
+The change by itself: the row `busy` with 3 million facts and seed 5, in runs of 60 meetings at the highest ordinary priority. The machine had a load of 110 to 210, so the device got only 53 to 69% of its two cores.
 
 | round trips | until the answer: median; slowest | until the feed: median; slowest |
 | --- | --- | --- |
