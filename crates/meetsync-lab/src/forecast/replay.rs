@@ -23,8 +23,8 @@ const DUE_AFTER_S: f64 = 3.0;
 pub struct Totals {
     pub percent_of_meetings_cut: f64,
     pub facts_per_meeting: f64,
-    /// Of the average whole device.
-    pub backlog_at_the_end: f64,
+    /// Of the average whole device, if there is one.
+    pub backlog_at_the_end: Option<f64>,
     /// (Honest device, revocation) pairs.
     pub pairs_reached: u64,
     /// Of the questions about other teams, on devices that are due to answer.
@@ -35,7 +35,9 @@ impl std::fmt::Display for Totals {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:.1}% of meetings cut, ", self.percent_of_meetings_cut)?;
         write!(f, "{:.0} facts a meeting, ", self.facts_per_meeting)?;
-        write!(f, "a backlog of {:.0} at the end, ", self.backlog_at_the_end)?;
+        if let Some(backlog) = self.backlog_at_the_end {
+            write!(f, "a backlog of {backlog:.0} at the end, ")?;
+        }
         write!(f, "{} (device, revocation) pairs reached, ", self.pairs_reached)?;
         write!(f, "{:.2}% of questions about other teams refused", self.percent_refused)
     }
@@ -47,7 +49,12 @@ impl Totals {
         Self {
             percent_of_meetings_cut: 100.0 * cut,
             facts_per_meeting: run.load.facts_per_meeting,
-            backlog_at_the_end: run.load.over_time.last().map_or(0.0, |moment| moment.backlog),
+            backlog_at_the_end: run
+                .load
+                .over_time
+                .last()
+                .map(|moment| moment.backlog)
+                .filter(|_| !run.link_costs.is_empty()),
             pairs_reached: run.spreading.revocations.iter().map(|revocation| revocation.reached).sum(),
             percent_refused: 100.0 * (1.0 - run.load.answering_about_others.share()),
         }
@@ -212,7 +219,7 @@ impl<'a> Replay<'a> {
         Totals {
             percent_of_meetings_cut: percent(self.meetings),
             facts_per_meeting: self.moved / self.meetings.1.max(1) as f64,
-            backlog_at_the_end: lacked / whole.len().max(1) as f64,
+            backlog_at_the_end: (!whole.is_empty()).then(|| lacked / whole.len() as f64),
             pairs_reached: devices.map(known).sum(),
             percent_refused: percent(self.questions),
         }
