@@ -5,6 +5,8 @@ Status: limit H. A thief enrolls a key again that was revoked as a subkey in ano
 A subkey S is enrolled and revoked in the south. Later a live sponsor in the north enrolls S again. Two phones that keep only the north say yes for S, where whole devices with the same meetings would say no.
 It ends at the first meeting with a device that holds the revocation, since that answers the new enrollment with it. This is limit H.
 
+Since partial devices [answer for all teams](../decisions/lean-devices.md), such a key can also be allowed for a team outside the device's scopes, if that team's roster lists it. The device refused those questions before.
+
 ## Two histories
 
 Phones P and Q keep the north, and have both met a whole depot D. From then on they meet only each other. Q enrolls the subkey S, P meets Q, and P is asked about S.
