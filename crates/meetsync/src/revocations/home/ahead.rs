@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use itertools::Itertools;
 
 use super::{Home, HomeHost, Stake};
-use crate::fact::{Fact, Key};
+use crate::fact::{Fact, FactId, Key};
 use crate::platform::work;
 use crate::revocations::{HomeRecord, Origin};
 use crate::store::Result;
@@ -44,12 +44,12 @@ impl Home {
     }
 
     /// Puts in force those of some verified and valid `revocations` whose keys are trusted, if the home has room for all.
-    /// The caller then commits them, and [settles](Self::settle_ahead) whatever becomes of that.
+    /// The caller then commits them, and [settles](Self::settle_ahead) whatever becomes of that. Returns their ids.
     pub(crate) fn bring_ahead<'f>(
         &self,
         host: &impl HomeHost,
         revocations: impl Iterator<Item = &'f Fact>,
-    ) -> Result<()> {
+    ) -> Result<Vec<FactId>> {
         let (store, mut facts, mut new) = (host.store(), Vec::new(), Vec::new());
         let view = store.view()?;
         for (key, fact) in
@@ -63,12 +63,13 @@ impl Home {
             }
         }
         if new.is_empty() || !self.is_whole.load(Ordering::Acquire) || store.is_low_on_space() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let mut state = self.state.lock();
         if state.copies.len() < 2 || !state.insert_all(&new) {
-            return Ok(());
+            return Ok(Vec::new());
         }
+        let ids = facts.iter().map(Fact::id).collect();
         let ((copies, ()), records) =
             (self.save_and_seal(host, &mut state, || ()), new.into_iter().map(|it| it.0));
         if copies < 2 {
@@ -80,7 +81,7 @@ impl Home {
         drop(state);
         store.notify();
         host.seals().finish();
-        Ok(())
+        Ok(ids)
     }
 
     /// Returns once the store has all that were ahead at the call. If it cannot take them, the device is not well.

@@ -1,6 +1,6 @@
 //! A peer's revocation is in force while an import has the commit lock, and nothing that the device says ignores it.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
 use meetsync::fact::{Fact, Role};
@@ -119,6 +119,26 @@ fn what_rests_on_the_key_waits_for_the_commit_and_is_not_refused() {
         ]
     });
     assert_eq!(asked.map(|thread| thread.join().unwrap()), [false; 3]);
+}
+
+#[test]
+fn it_counts_as_brought_by_the_peer_although_a_question_has_committed_it() {
+    let depot = Depot::new();
+    let groups = [vec![depot.root.revoke(&depot.admin)]];
+    let ((is_ahead, ahead), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel());
+    // The first change is the delivery's own, which waits here before it queues for the lock.
+    let pause = Mutex::new(Some(may_go_on));
+    depot.device.on_change(move || {
+        let first = pause.lock().unwrap().take();
+        first.inspect(|may_go_on| _ = is_ahead.send(()).map(|()| may_go_on.recv()));
+    });
+    let import = depot.device.ledger().store().begin_write().unwrap();
+    let delivery = depot.beside(move |device| device.ledger().deliver(&groups, || ()).unwrap());
+    ahead.recv().unwrap();
+    drop(import);
+    assert!(is_revoked(&depot.device, &depot.admin));
+    go_on.send(()).unwrap();
+    assert_eq!(delivery.join().unwrap()[0].new, 1);
 }
 
 #[test]
