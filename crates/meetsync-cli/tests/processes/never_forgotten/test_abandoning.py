@@ -65,9 +65,10 @@ class AbandonedSector(ProcessTest):
         depot, keys = root.sponsor("depot"), enroll(root, 3000)
         depot.meet(root)
         root.ok("snapshot", self.home / "snapshot")
-        (self.home / "sector.c").write_text(BAD_SECTOR)
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", "sector.so", "sector.c"], cwd=self.home, check=True)
         (log,) = (depot.dir / "store").glob("facts*")
+        # Only this file has the bad sector, and not the one that the repair writes.
+        (self.home / "sector.c").write_text(BAD_SECTOR.replace("/store/facts", f"/store/{log.name}"))
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", "sector.so", "sector.c"], cwd=self.home, check=True)
         sector = log.read_bytes().index(bytes.fromhex(keys[1000])) // 512
         shim = {"LD_PRELOAD": str(self.home / "sector.so"), "FAILS": str(self.home), "SECTOR": str(sector)}
 
