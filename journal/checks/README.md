@@ -107,3 +107,5 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-the-faster-meeting](check-of-the-faster-meeting.md) | Runs, tallies and a depot's queue, and five fleets under faults |
 | [fourth-reading-of-changed-tests](fourth-reading-of-changed-tests.md) | The judges that those checks changed |
 | [check-of-lean-and-the-stream](check-of-lean-and-the-stream.md) | Lean devices against whole twins, cut streams, and kills ahead of a commit |
+| [check-of-the-unattacked-rules](check-of-the-unattacked-rules.md) | Two changed tests, and rules that nobody had attacked |
+| [fifth-reading-of-changed-tests](fifth-reading-of-changed-tests.md) | The tests and judges that lean devices, the stream and the fleet changed |

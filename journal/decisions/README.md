@@ -160,6 +160,22 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [ration](ration.md) | A ration for a signer's new facts lost, and is kept as a patch |
 | [notices-on-the-link](notices-on-the-link.md) | A notice that overtakes its key's enrollment |
 | [preparing-a-fleet](preparing-a-fleet.md) | Preparing a fleet once, and its sixth check |
+| [path-of-a-revocation](path-of-a-revocation.md) | Where a carried revocation's time goes |
+| [ahead-of-a-commit](ahead-of-a-commit.md) | A revocation is in force without waiting for an import |
+| [filter-of-the-tally](filter-of-the-tally.md) | Beside a flood, the announcement has a filter of the latest honest revocations |
+| [repeated-lookups](repeated-lookups.md) | The lookups that a depot repeats |
+| [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and a design that is not built yet |
+
+## The surge, the fleet, and the shape of the code
+
+| entry | its subject |
+| --- | --- |
+| [lean-devices](lean-devices.md) | A partial device keeps every team's heads, and answers for any team's members |
+| [stream](stream.md) | A stream of sorted runs for fast links, and why its targets are missed |
+| [forecast-of-the-surge](forecast-of-the-surge.md) | What users would feel at 200,000 facts a day, held against real runs |
+| [four-thousand](four-thousand.md) | Six checks on one machine, and 2,000 lean devices in a surge |
+| [whole-fleet-again](whole-fleet-again.md) | Why 40,000 devices missed three of six checks |
+| [reshaping](reshaping.md) | The layers, the meeting's states, and the end of full meetings with 0.1.0 |
 
 ## The operators' jobs
 
