@@ -20,3 +20,6 @@ Each change was read by someone who did not write it. Nothing was run for this u
 
 - **A meeting reported no new fact for a revocation that another call had committed** while it was [ahead of its commit](../decisions/ahead-of-a-commit.md). A benchmark's test failed by that in four of six runs. The delivery now counts it, and a new test fails without that.
 - **`test_provision_keeps_a_store_whose_sector_is_set_aside` failed in about one run in eight,** and before this work too. Its stand-in for the disk failed the same offset in the file that the repair had just written. Now only the first file has the bad sector, and 52 of 52 runs pass, low sectors included.
+
+An independent reading accepted both. Two peers that bring the same revocation at once can now both count it.
+That reading also found that a whole batch could go ahead of its commit, which is now bounded and tested, and that the settling of such revocations trusted a commit to have stored them. It now looks, and no test reaches that case.

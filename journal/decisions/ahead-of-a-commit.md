@@ -18,7 +18,7 @@ An import holds the commit lock for the whole of its one commit: 100 to 250 ms f
 
 ## The rule
 
-A peer's batch that has the right of way waits 1 ms for the lock. If the holder is not another peer's commit, which gives way after 64 facts, the batch's revocations of trusted members go to both files of the home, with the seal renewed.
+A peer's batch that has the right of way waits 1 ms for the lock. If the holder is not another peer's commit, which gives way after 64 facts, the batch's first eight revocations of trusted members go to both files of the home, with the seal renewed.
 That is the same first round after which revocations were in force before. They are then **ahead**, until the store has them.
 
 | meanwhile | |
@@ -51,6 +51,7 @@ In three traced meetings the revocation was ahead after 39, 47 and 55 ms, and in
 
 - A revocation that meets an import makes one more round of syncs, and renews the seals twice.
 - **The feed gains nothing.** It goes by the log. The benchmark's `busy` row therefore asks the taker every millisecond, and gives the time until the answer and the time until the feed.
+- At first a whole batch went ahead. An independent reading showed that a thief's would then be committed in one transaction that never gives way, while every meeting waits. Now one turn's worth does, so most of a burst waits for an import as before. The figures above are of single keys.
 - A thief who revokes trusted keys during an import makes lists wait for that import's commit. Verdicts on other keys do not wait.
 - It still waits for one round of another commit's syncs, since the seals are renewed by one commit at a time.
 - The rest of the tail is the scheduler. Each of five changes of thread can cost a tick of 4 ms on full cores.

@@ -27,6 +27,9 @@ The devices are real processes with 3 million facts, on the standard link. [The 
 | the same: syncs | 23.7, 23.4, 23.9 | 7.08, 7.08, 7.08 | 6 |
 | meetings a second for a depot's core | 25.8, 27.2, 23.6 | 31.7, 24.8, 35.5 | 80 |
 
+**The bad day at a depot** was run three times later, on this work with the stream and IFMA, on a machine with little else to do. All 500 callers had the 500 revocations after **10.5, 11.0 and 12.1 s, where the target is 10**, and after 13.4, 12.9 and 15.7 s with a kill at the peak.
+No meeting was cut, the API's slowest 1% took at most 1.5 ms, and the depot held 142 MiB. It spent 68 to 79 ms of CPU for each caller. Release 0.2.0 ran in turn, and gave no figure: after about 195 s the lab could open no further link on loopback.
+
 ## What has changed since the earlier run
 
 The seeds and machines differ, so only a change beyond the release's own counts.

@@ -93,12 +93,10 @@ impl Home {
         work::check_may_read()?;
         let (store, _claim) = (host.store(), host.store().right_of_way().claim());
         let is_stored = |key| store.view().and_then(|view| view.is_revoked(&key)).unwrap_or(false);
-        let lacking = ahead
-            .iter()
-            .filter(|(fact, _)| !fact.revoked_key().is_some_and(is_stored))
-            .cloned()
-            .collect_vec();
-        let has_failed = !lacking.is_empty() && host.commit_records(&lacking, 2).is_err();
+        let is_lacking = |(fact, _): &&(Fact, HomeRecord)| !fact.revoked_key().is_some_and(is_stored);
+        let lacking = ahead.iter().filter(is_lacking).cloned().collect_vec();
+        let has_failed = !lacking.is_empty()
+            && (host.commit_records(&lacking, 2).is_err() || lacking.iter().any(|it| is_lacking(&it)));
         if has_failed {
             self.fall_ill(&mut self.state.lock(), lacking.into_iter().map(|(_, record)| record));
         }

@@ -46,7 +46,11 @@ impl Depot {
     /// Delivers `revocation` while a transaction is open, and returns once it is in force. `meanwhile` ends before the
     /// transaction does.
     fn held_up<T>(&self, revocation: &Fact, meanwhile: impl FnOnce() -> T) -> T {
-        let (device, groups) = (self.device.clone(), [vec![revocation.clone()]]);
+        self.held_up_together(vec![vec![revocation.clone()]], meanwhile)
+    }
+
+    fn held_up_together<T>(&self, groups: Vec<Vec<Fact>>, meanwhile: impl FnOnce() -> T) -> T {
+        let device = self.device.clone();
         let (has_changed, changes) = mpsc::channel();
         self.device.on_change(move || _ = has_changed.send(()));
         let import = self.device.ledger().store().begin_write().unwrap();
@@ -139,6 +143,18 @@ fn it_counts_as_brought_by_the_peer_although_a_question_has_committed_it() {
     assert!(is_revoked(&depot.device, &depot.admin));
     go_on.send(()).unwrap();
     assert_eq!(delivery.join().unwrap()[0].new, 1);
+}
+
+/// Those that are ahead share one commit, for which every meeting waits.
+#[test]
+fn only_one_turns_worth_of_a_large_batch_goes_ahead_and_the_rest_follows() {
+    let depot = Depot::new();
+    let keys = Vec::from_iter((0..100).map(|n| depot.admin.enroll(&format!("junk {n}"), Role::Device, "a")));
+    give(&depot.device, &Vec::from_iter(keys.iter().map(Member::enrollment)));
+    let revoked_on = |device: &Device| keys.iter().filter(|it| is_revoked(device, it)).count();
+    let groups = keys.iter().map(|it| vec![depot.admin.revoke(it)]).collect();
+    assert_eq!(depot.held_up_together(groups, || revoked_on(&depot.after_power_cut())), 8);
+    assert_eq!(revoked_on(&depot.device), keys.len());
 }
 
 #[test]
