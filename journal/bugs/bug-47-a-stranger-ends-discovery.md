@@ -22,7 +22,7 @@ As first written, that would have had a hall of more than 256 devices push each 
 
 ## What it cost
 One packet of about 230 bytes from each device every 15 s, and up to one a second if a stranger keeps asking. About 400 lines of our own, for one dependency and one thread fewer. A router that repeats announcements is heard only if it keeps port and address in one packet.
-While a flood of false peers lasts it can still delay a first meeting, as [cli.md](../../docs/cli.md#finding-peers) says.
+While a flood of false peers lasts it can still delay a first meeting, as [cli.md](../../docs/daemon.md#finding-peers) says.
 
 ## The independent check
 Nothing broke, with real daemons in network namespaces of their own:

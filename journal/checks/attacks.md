@@ -66,7 +66,7 @@ These attacks failed:
   After they had met, their audits agreed, and so did the Python client on the accepted facts.
 - **A web page**, as raw requests: a form's post, `Origin: null`, a rebound name, a preflight, the secret in the query, an upgrade, `..` and its escapes, endpoints beyond the console's, and HTTP to the meetings' port. Nothing was revoked or read.
 - **Replay.** 100 copies of a recorded call took no admitted place.
-- **Calls from the honest peer's own address** did cut an honest call, as [the limits](../../docs/cli.md#the-daemon) say. The figures above are for calls from another.
+- **Calls from the honest peer's own address** did cut an honest call, as [the limits](../../docs/daemon.md) say. The figures above are for calls from another.
 
 ### Sharing out the reserve
 
@@ -174,7 +174,7 @@ A second independent check attacked the fixes above, and then daemons on loopbac
 | Chain smuggled records from one fact of the thief's to the next | **One bit hid 210 KB**, where 33 KB was stated | Left. Promise 6 now says so |
 | A stolen admin fills its subtree, and calls with keys that cannot be stored | **The honest caller was cut.** The daemon took chains from the store, so each such key counted as a root | It uses the chain that admitted the caller (`cli/crowding.rs`) |
 | With no key, announce two daemons' addresses under other names, and withdraw those | **At their next failed try they forgot each other.** A revocation had not crossed after 130 s | A goodbye counts only for the next try |
-| Relay a peer's first meeting, and then announce 256 addresses (on the schedule alone) | **The peer's true address was pushed out** | Left, and [stated](../../docs/cli.md#finding-peers). No meeting shows which address is the relay |
+| Relay a peer's first meeting, and then announce 256 addresses (on the schedule alone) | **The peer's true address was pushed out** | Left, and [stated](../../docs/daemon.md#finding-peers). No meeting shows which address is the relay |
 
 These held:
 
@@ -196,7 +196,7 @@ A third independent check went for two things only: keeping a revocation from cr
 | A revoked leaver enrolls a wiped tablet again, as an admin, under the old consent | **It is then on the tablet's own chain, confirms it, and is trusted** | Left, and stated in promise 5. Going by the credentials would not end it, since the daemon rewrites them from the store |
 | A stolen leaver enrolls a team's admin again, for the whole region | The plan shows the team. **The successor signs both**, and the key is an admin of every team there after the leaver is revoked | Left, and stated in promise 3 |
 | Between releases with no version in common, sign 60 later revocations | They take the 32 places. The announcement still carries the revocation of one thief or two, but not of six | Left, and stated in promise 10 |
-| Repeat a forged goodbye before every try | The schedule forgets the peer at its first failed try | Left, and [stated](../../docs/cli.md#finding-peers) |
+| Repeat a forged goodbye before every try | The schedule forgets the peer at its first failed try | Left, and [stated](../../docs/daemon.md#finding-peers) |
 
 These held:
 

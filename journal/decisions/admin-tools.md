@@ -62,11 +62,11 @@ Without `--team`, no roster is offered for a key that a later roster left out, e
 In a request of an earlier release only the old key signs, as a thief can for anyone's request. It then gets the old key's nickname, label and place only by `--name`, `--label` and `--team`.
 The console asks for the role in the same cases, and always lets you leave the device off the roster.
 
-`import` takes bundles that follow each other in one file or pipe, with only zeros or white space between them. Anything else there, a damaged signature too, is an error once the facts are stored. It verifies every fact, stops at the first part that is cut short or damaged, and does nothing for freshness. [Allowances](../../docs/cli.md#allowances) do not apply to a bundle,
+`import` takes bundles that follow each other in one file or pipe, with only zeros or white space between them. Anything else there, a damaged signature too, is an error once the facts are stored. It verifies every fact, stops at the first part that is cut short or damaged, and does nothing for freshness. [Allowances](../../docs/disk.md#allowances) do not apply to a bundle,
 but it [asks](../../docs/cli.md#what-cannot-be-undone) before it stores more than 1,000 revocations of keys that nobody is known to have enrolled, unless a trusted member has signed them. A whole bundle that a trusted device has signed may bring 4 MiB more of them unasked.
 
 An urgent export has the revocations of `keys`, or else those of the admins and devices that would be trusted without them, or that a trusted key has revoked: the latest first, but no more than eight from one subtree
-before the others have had their turn. "Latest" takes turns between the order of arrival and, among one signer's, their dates. The last that this device has signed comes first or second. If that is of an earlier key, the present key's comes just before it. Up to 512 orphans follow, and then those that a failing disk has kept out of the store. Each is in force by itself. The revoked [earlier keys](../../docs/cli.md#fresh-keys) of those devices come last, where this one knows them. `left_out` counts those that did not fit.
+before the others have had their turn. "Latest" takes turns between the order of arrival and, among one signer's, their dates. The last that this device has signed comes first or second. If that is of an earlier key, the present key's comes just before it. Up to 512 orphans follow, and then those that a failing disk has kept out of the store. Each is in force by itself. The revoked [earlier keys](../../docs/keys.md#fresh-keys) of those devices come last, where this one knows them. `left_out` counts those that did not fit.
 
 `cosignatures` gives `untrusted_asker` if the plan's author is revoked or cut off, or is unknown here. While no key has been revoked, an unknown author passes if it is one of the guardians, or the key to revoke is unknown too. A revocation that the disk has declined counts too. Set `even_if` to that standing only when a person has been told of it, and agrees.
 The revocation of an admin or a device is stored together with a **notice** of it, unless it cuts this device off. The notice carries it to devices that hold no live enrollment of the key.

@@ -62,5 +62,5 @@ and everything else still syncs. From 1/64 before an admin's allowance is used u
 
 | `reason` | also | meaning | what helps |
 | --- | --- | --- | --- |
-| `no_room` | `subtree?` | the subtree of that admin has no room for the largest fact, so it may lack a roster or an enrollment that would change this answer. `null` stands for the disk | [a larger allowance](../../docs/cli.md#allowances), or revoking the key that filled it (and `compact`, if over one allowance is cut off there); for the disk, free space, and if it showed room (a quota, a failure) a meeting after that is mended |
+| `no_room` | `subtree?` | the subtree of that admin has no room for the largest fact, so it may lack a roster or an enrollment that would change this answer. `null` stands for the disk | [a larger allowance](../../docs/disk.md#allowances), or revoking the key that filled it (and `compact`, if over one allowance is cut off there); for the disk, free space, and if it showed room (a quota, a failure) a meeting after that is mended |
 | `fact_awaited` | `signer` | it declined a roster or an enrollment by that key for want of room, and still lacks it. That could change the team's roster, or turn a no for the enrolled key into a yes. After many rosters, it refuses all of that signer's teams. If it had no room below that key for revocations that a peer held, it gives no yes for the keys that the peer named, nor an answer from their rosters, until those revocations come. If the peer could not name them all, that goes for every key that is enrolled there later, and only revoking the signer or a period with room ends that | a larger allowance if that key's is used up, and then a meeting with a device that has the fact; or revoking that key. Otherwise it is given up after one period with room |

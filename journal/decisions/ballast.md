@@ -2,7 +2,7 @@
 
 **The problem.** The reserve was only left free, so any program could take it. A phone that was full of photographs refused about its team at once, for as long as it stayed full.
 
-**The decision.** The store owns its room, in files named `ballast-N` of 256 KiB. [The manual](../../docs/cli.md#a-disk-that-other-programs-fill) has the sizes and the rules.
+**The decision.** The store owns its room, in files named `ballast-N` of 256 KiB. [The manual](../../docs/disk.md#a-disk-that-other-programs-fill) has the sizes and the rules.
 
 - A write that fails for want of room cuts the last file and is tried again. The cuts double, so that on Btrfs a whole file goes in the end. There, cutting a file frees nothing.
 - Right after that write, and whenever the device has freed room, the ballast takes back all that it can, up to what it has given.

@@ -35,4 +35,4 @@ The panic hook cannot use the queue: a fault test makes starting a thread panic,
 ## The daemon's signals, log and idle time
 
 `serve` meets whoever calls on its TCP address, and answers [the local API](../../docs/api.md). It exits with 0 on SIGTERM or SIGINT, after cutting its meetings, and ignores SIGHUP, SIGUSR1 and SIGUSR2. It never waits for whoever reads its output: up to 1 MiB of the log is kept meanwhile, and further lines are dropped and counted. Should one of its tasks crash, it exits with 2, so that its service starts it again. Killing it, or cutting the power,
-loses nothing that it acknowledged. A second `serve` on the folder exits with `in_use`. For a command that has the folder, it first waits ten seconds. A few seconds after its last work a daemon gives back its free memory and its spare threads (and its caches, if it still holds more than 14 MiB), and then wakes only twice an hour, to check a part of the store and the second copy of the revocations, unless it is set to [find peers](../../docs/cli.md#finding-peers) or its console is open.
+loses nothing that it acknowledged. A second `serve` on the folder exits with `in_use`. For a command that has the folder, it first waits ten seconds. A few seconds after its last work a daemon gives back its free memory and its spare threads (and its caches, if it still holds more than 14 MiB), and then wakes only twice an hour, to check a part of the store and the second copy of the revocations, unless it is set to [find peers](../../docs/daemon.md#finding-peers) or its console is open.

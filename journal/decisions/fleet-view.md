@@ -51,7 +51,7 @@ An idle meeting had 4 bytes to spare, and a message each way takes more. But the
 A team is all the keys that a root or a region's admin has enrolled in one scope, with all below them. A device that keeps only some scopes lists only the teams in those.
 
 **It shows only what has reached this device.** A silent team may be out of reach, or may have had nothing to sign. A team that is not silent may still lack a revocation.
-The dates are the signers' own. Facts that are over an hour ahead are left out, and counted. A thief who backdates its junk does not show as growing, but does [near its allowance](../../docs/cli.md#allowances).
+The dates are the signers' own. Facts that are over an hour ahead are left out, and counted. A thief who backdates its junk does not show as growing, but does [near its allowance](../../docs/disk.md#allowances).
 
 The first look reads the whole log, which takes a few seconds at 3 million facts. For five minutes, a daemon then reads only what is new.
 

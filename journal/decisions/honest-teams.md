@@ -78,7 +78,7 @@ So a part with too many is stored in several commits, each enrollment with its k
 
 ## The exceptions to catching up and to doubts
 
-A device that is wiped, or has lost facts to damage, answers nothing until it has **caught up**: by a meeting with a confirmed device that is complete, or leaves only full subtrees or those where that device has declined a revocation, or from a [snapshot](../../docs/cli.md#snapshots) or a whole [bundle](../../docs/cli.md#bundles).
+A device that is wiped, or has lost facts to damage, answers nothing until it has **caught up**: by a meeting with a confirmed device that is complete, or leaves only full subtrees or those where that device has declined a revocation, or from a [snapshot](../../docs/disk.md#snapshots) or a whole [bundle](../../docs/cli.md#bundles).
 
 - **After a boot**, and when it is new, a device waits for a second word. It gives no yes about a key, or about the teams that key can sign for, while only that key or keys below it have vouched for it. Its own chain is exempt, and it is still a witness for others. A snapshot or a bundle can be any age, so it is no second word. The exception is one that a key above a new device has signed: a snapshot that holds its enrollment, or a bundle in a network of two members. If a device that had lost its past took one, it also waits about the keys that its own chain shares with the signer's, but for its root. A restart of the daemon alone costs nothing, where the system can tell it from a boot.
 - **If it was wiped, has lost facts, or its folder is a copy**, it has lost its past. It then doubts the keys that are common to the chains of all its witnesses, and is **confirmed** only when none is left, or by a snapshot or a whole bundle. Until then meeting it makes no other device fresh, except the one that was its only witness.

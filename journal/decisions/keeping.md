@@ -92,6 +92,6 @@ A key whose enrollment was dropped is unknown afterwards. `enroll` takes it for 
 `provision` runs on a device that has joined, with its daemon stopped. It verifies every fact, keeps those that the device already held, pending ones too, and changes nothing if it fails, except that it repairs damage which it finds in the old store.
 It also keeps the records that a repair could not read for want of a lost enrollment. If the snapshot lacks their facts, it needs room for a second copy of the new store.
 It refuses a snapshot whose signer is revoked or cut off by the facts of both stores together, and one that nobody vouches for if the device has already caught up.
-With `--same-machine` it verifies nothing and shares the snapshot's files: use that only for a snapshot that this machine took. It is [one word](../../docs/cli.md#catching-up), like any other.
+With `--same-machine` it verifies nothing and shares the snapshot's files: use that only for a snapshot that this machine took. It is [one word](../../docs/catching-up.md), like any other.
 Either way, the device has then caught up only if the snapshot is signed by a trusted root, admin or device that had. One signed by a key that the device knows as revoked or cut off is refused.
 A snapshot does not hold the members' secret. A device without it answers nothing. It meets the devices that know its key, and gets it from the first of those that has it, so one welcome does for a team.

@@ -6,7 +6,7 @@ Independent checks showed seven ways in which a daemon kept a revocation or a ro
 
 ## The design
 
-[The manual](../../docs/cli.md#how-soon-news-crosses) has the bound.
+[The manual](../../docs/daemon.md#how-soon-news-crosses) has the bound.
 
 - **A debt** for each address. A round, a start or the longest wait makes one, and no announcement does. It ends when a later meeting finishes or reaches its limit of bytes, or its tries have moved 128 KiB.
 - **Hanging up,** if the peer is owed later news, after `meet_every`, or for a try that has no place. The second also covers what no round does: a depot that cannot call, news beyond its quota, and freshness.

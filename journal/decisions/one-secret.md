@@ -133,14 +133,14 @@ The request carries the device's **trail**: the proof that it had its last eight
 | `status`, and the console's first page | list the replaced keys below this device that are still trusted (`replaced_keys`). `status` also names the device's own (`earlier_keys`), even if its sponsor has not passed them on. To mend that, give `enroll` the whole request again |
 | `import`, `datagram` | name those of the keys that they revoke |
 
-A device can revoke an earlier key with the present one if it is above that key, and neither it nor the moved device knows it as an admin's. A team hangs from an admin's old key: [hand that over](../../docs/cli.md#handover), and then revoke the key by name.
+A device can revoke an earlier key with the present one if it is above that key, and neither it nor the moved device knows it as an admin's. A team hangs from an admin's old key: [hand that over](../../docs/keys.md#handover), and then revoke the key by name.
 A device that has just moved is still known by its old key. So `revoke`, `import`, `datagram` and the console also name the keys that it has taken since ([`later_keys`](../../docs/api.md#get-v1later-keyskey)), once the new sponsor's facts have come. They revoke none of those: ask that sponsor, and have it revoked.
 
 `join --keep-key` is the one exception. It gives a trusted key a second sponsor, so that it stays trusted if the first is revoked. It asks, and refuses an invitation unless that is signed by an admin whom the device trusts and who is not below it.
 On the other side, `enroll` refuses such a request, a key that it has seen enrolled before, and one that a roster in force lists already (but for that of `--team`), unless given `--even-if-known`: the key may have been stolen and revoked where this device has not heard of it.
 
-`POST /v1/request-reviews` gives `{reviews: [{standing, keeps_key, listed_in, old?, inherits, revoked?, earlier}]}`: what `enroll` [checks](../../docs/cli.md#rescue) before it signs. It reads every team's roster, so send many at once.
+`POST /v1/request-reviews` gives `{reviews: [{standing, keeps_key, listed_in, old?, inherits, revoked?, earlier}]}`: what `enroll` [checks](../../docs/keys.md#rescue) before it signs. It reads every team's roster, so send many at once.
 Given a `request`, `POST /v1/enrollments` and its batches make the same review, and refuse with `bad_request`: a key that is not new, unless `even_if_known`, and a device whose earlier key is revoked, unless `even_if_revoked`. `listed_in` names a team whose roster may list a new key already. A rescued admin needs a `scope`, unless this device's is known to be no wider than her old key's.
 
-`GET /v1/later-keys` gives the keys that the device with `key` [has taken since](../../docs/cli.md#fresh-keys), as far as sponsors have said, but for those that are revoked. Show them once `key` is revoked, and revoke none unasked.
+`GET /v1/later-keys` gives the keys that the device with `key` [has taken since](../../docs/keys.md#fresh-keys), as far as sponsors have said, but for those that are revoked. Show them once `key` is revoked, and revoke none unasked.
 It reads up to 131,072 facts, shared down the tree, and checks up to 256 signatures. Beyond that `is_complete` is false.

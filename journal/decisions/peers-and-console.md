@@ -54,7 +54,7 @@ The last two previews stop at their bound, and say "at least".
 | it gets the revocation of an admin or a device, from anywhere, even if its disk declines it | every peer at once, 16 at a time |
 | it enrolls an admin or a device, changes a roster's members, or revokes a subkey | every peer within 2 s |
 | it gets another's enrollment or change of a roster | two peers within 2 s, and two more for each that lacked facts |
-| it gets other facts, or a meeting brought some | within 2 s, as [the budget](../../docs/cli.md#the-radios-budget) allows |
+| it gets other facts, or a meeting brought some | within 2 s, as [the budget](../../docs/daemon.md#the-radios-budget) allows |
 | nothing was new | after twice the last pause, up to `meet_every` or a quarter of `stale_after`, as the budget allows |
 | a peer cannot be reached | at least every 30 s |
 

@@ -33,7 +33,7 @@ A sheet was saved again in 46 ways. 35 gave the same enrollments, 6 had been cha
 | name | mode | what it is |
 | --- | --- | --- |
 | `.` | 0700 | set again whenever the folder is opened |
-| `secret.key` | 0600 | the key, [in OpenSSH's format](../../docs/cli.md#keys-at-rest), and in a last line that begins with `#` the request that it has made, with its [trail](../../docs/cli.md#fresh-keys). If others may read a secret one, it is refused |
+| `secret.key` | 0600 | the key, [in OpenSSH's format](../../docs/keys.md#keys-at-rest), and in a last line that begins with `#` the request that it has made, with its [trail](../../docs/keys.md#fresh-keys). If others may read a secret one, it is refused |
 | `credentials` | 0600 | the [members' secret](../../docs/protocol.md#the-members-secret), the charter, and the enrollments down to this key. It is rewritten whenever the device gets a better live chain. If it is lost, `join` refuses too, until you put a copy back or `accept` a welcome |
 | `config.toml` | 0600 | the settings, with comments. Read at each start; it may be missing. A mistake in it stops `serve`. Other commands warn, and pass over that line |
 | `names.toml` | 0600 | the nicknames; it may be missing |

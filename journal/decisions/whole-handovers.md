@@ -64,7 +64,7 @@ Edits made the third way possible: copy the roster, but without that member. It 
 
 | | cure |
 | --- | --- |
-| the copies would fill three quarters of an [allowance](../../docs/cli.md#allowances) | have it raised |
+| the copies would fill three quarters of an [allowance](../../docs/disk.md#allowances) | have it raised |
 | a roster's version is so high that the team could run out | its signer withdraws it, by signing another list with that version |
 | the leaver has signed over 4,096 notices, further enrollments of one key and further lists of one version, as a thief would | revoke it, and rescue its keys |
 

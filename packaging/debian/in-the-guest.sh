@@ -1,4 +1,4 @@
-# Run as root at each of two boots by scripts/platforms/debian. It follows docs/cli.md.
+# Run as root at each of two boots by scripts/platforms/debian. It follows docs/packages.md.
 set -euo pipefail
 trap 'echo "Failed at line $LINENO"; journalctl --no-pager -b -n 30' ERR
 

@@ -1,5 +1,5 @@
 """Daemons dial by themselves over slow links, beside a backlog and a flood. The record is held against "How soon news
-crosses" in docs/cli.md.
+crosses" in docs/daemon.md.
 
     python3 -m verification.checker.dialing PROGRAM OUT
 
