@@ -1,6 +1,6 @@
 # Bug 2: a declined revocation was forgotten at a restart
 
-Status: limit D. A completely full disk has room for the names of about 98,000 revoked keys. If a thief fills that room with keys that the device does not know, a further such key can be trusted once a sponsor enrolls it. The device holds the same bytes whether that key was revoked or is an honest newcomer, and a refusal in both cases would let one thief stop the answers about every new key. Some bound is forced, though not this figure.
+Status: limit D. **A completely full disk has room for the names of about 98,000 revoked keys that the device does not know.** If a thief fills that room, the device does not remember a further such key, and can trust it once a sponsor enrolls it. The device holds the same bytes whether that key was revoked or is an honest newcomer. If it refused in both cases, one thief could stop the answers about every new key. Some bound is unavoidable, though this figure is a choice.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

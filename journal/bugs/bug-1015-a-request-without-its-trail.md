@@ -1,6 +1,6 @@
 # Bug 1015: a request without its trail hides the earlier key
 
-Status: limit C. An app's device moves by a request that reaches its sponsor without the earlier keys, and its folder has no copy of that request: it is wiped before the device's first meetings, or the app gave no open device and was killed before opening one. No admin is then told of the earlier key, unless the app hands the request in again. Only that request proves the earlier key, so the device holds the same as one that was given a new key and had no such proof, and its sponsor got the same bytes.
+Status: limit C. **An app's device moves to a new key, and the only proof of its earlier key is lost.** Its request reached the sponsor without the list of earlier keys, and its folder has no copy of that request. Either the folder was wiped before the device's first meetings, or the app made the request without passing an open device and was killed before it opened one. No admin is then told of the earlier key, unless the app hands the request in again. The device holds the same as one that never had such a proof, and its sponsor received the same bytes.
 
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 

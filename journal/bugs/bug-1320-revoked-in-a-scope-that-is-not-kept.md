@@ -1,6 +1,6 @@
 # Bug 1320: a key that was revoked in a scope that is not kept
 
-Status: limit H. A thief enrolls a key again that was revoked as a subkey in another scope. A device that does not keep that scope trusts the key until it meets a whole device that holds the revocation. Two phones that keep only the north hold the same facts whether a key is new or was revoked in the south, and a refusal in both cases would stop an isolated team from using any new key.
+Status: limit H. **A thief enrolls a key again that was revoked as a subkey in another scope.** A device that does not keep that scope trusts the key until it meets a whole device that holds the revocation. Two phones that keep only the north hold the same facts whether a key is new, or was revoked in the south. If they refused in both cases, an isolated team could never use a new key.
 
 A subkey S is enrolled and revoked in the south. Later a live sponsor in the north enrolls S again. Two phones that keep only the north say yes for S, where whole devices with the same meetings would say no.
 It ends at the first meeting with a device that holds the revocation, since that answers the new enrollment with it. This is limit H.

@@ -1,6 +1,6 @@
 # Bug 1522: an orderly stop left an outdated note at rest
 
-Status: limit A. If both disks take no change, the memory that outlasts a process takes no write either, and the app is killed after it has heard a revocation, it answers again as before that. Nothing that the next process can read differs from after a kill at rest.
+Status: limit A. **An app hears a revocation while it can write nothing at all, and is then killed.** Both of its disks take no change, and the memory that outlasts a process takes no write either. After its restart the app answers as it did before it heard the revocation. The new process can read nothing that differs from what it would read after a kill of an idle app.
 
 A daemon with `never_restored` heard a revocation while every write, rename and removal failed, and refused with `revocation_declined`. Its disks were mended, and it was restarted at once, with SIGTERM, as an operator would.
 It then said that the key was trusted. The note from before the revocation was still there, since only maintenance tried again, every 10 s.

@@ -1,6 +1,6 @@
 # Bug 16: a flood and two rosters of version 7 split the verdicts
 
-Status: limit E. When a stolen tablet has filled its allowance with subkeys, one device can deny such a subkey while another trusts it. A device keeps a bounded amount about that tablet, so it holds the same whether an unknown key is one of those subkeys or a stranger's. A refusal in both cases would let one stolen tablet stop every denial of an unknown key. Revoking the tablet ends the difference.
+Status: limit E. **When a stolen tablet has filled its allowance with subkeys, one device can deny such a subkey while another trusts it.** A device keeps only a bounded amount about that tablet. So it holds the same facts whether an unknown key is one of those subkeys or a stranger's key. If it refused in both cases, one stolen tablet could stop every denial of an unknown key. Revoking the tablet ends the difference.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

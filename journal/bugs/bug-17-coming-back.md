@@ -1,6 +1,6 @@
 # Bug 17: a restored, wiped or new device took the thief's word
 
-Status: limit B. A device that is new, wiped or restored believes its first witnesses. If they have not heard of a revocation, or if two thieves pose as them, it trusts the revoked key until it meets a holder of the revocation. It reads the same disk and is sent the same facts as beside honest, current witnesses, and a refusal in both cases would stop every new, wiped or rebooted device for good.
+Status: limit B. **A device that is new, wiped or restored believes its first witnesses.** If they have not heard of a revocation, or if two thieves pose as them, the device trusts the revoked key until it meets a holder of the revocation. It reads the same disk, and is sent the same facts, as it would with honest and well-informed witnesses. If it refused in both cases, every new, wiped or rebooted device would stop for good.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

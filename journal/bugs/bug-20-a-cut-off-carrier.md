@@ -1,6 +1,6 @@
 # Bug 20: a cut-off carrier handed over only some of its revocations
 
-Status: limit G. A carrier that is itself cut off names at most 8,192 revoked keys in one call, so a further revocation needs another call or another carrier. A refused caller sends the same bytes whether it is an honest carrier or the thief. A device that refused to answer on its word that it has more would let any revoked thief stop answers. Some bound is forced, though not this figure.
+Status: limit G. **A device that is itself cut off can name at most 8,192 revoked keys in one call.** A further revocation needs another call, or another carrier. A caller that is refused sends the same bytes whether it is an honest carrier or the thief. If a device stopped answering because such a caller claimed to have more revocations, any revoked thief could stop its answers. Some bound is unavoidable, though this figure is a choice.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

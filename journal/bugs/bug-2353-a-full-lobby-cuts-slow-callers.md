@@ -1,6 +1,6 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
-Status: limit A. When over 256 callers reach a depot at once, or a thief uses up its memory for meetings, a caller can be cut off before the revocations have crossed. They cross at its next call. Before the handshake an honest caller looks like a thief's, and a caller that is cut holds what it would if the depot had had no news. A refusal after each cut call would let anyone who can cut a link stop answers.
+Status: limit A. **An overloaded depot cuts a caller off before the revocations have crossed.** This can happen when over 256 callers reach the depot at once, or when a thief uses up its memory for meetings. The revocations cross in the caller's next call. Before the handshake, the depot cannot tell an honest caller from a thief. The caller, for its part, holds just what it would hold if the depot had had no news. If it refused after each cut call, anyone who can cut a link could stop its answers.
 
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 

@@ -1,6 +1,6 @@
 # Bug 25: one scope's conflicts hid another's from the status
 
-Status: limit F. A stolen coordinator can clear a roster conflict's flag from `status`, by having two admins of her own making settle it. The roster query still lists the conflict. Two honest admins who settle a conflict leave the same facts, and a flag in both cases would stay up after every ordinary conflict until a root signed.
+Status: limit F. **A stolen coordinator can clear the flag of a roster conflict from `status`.** The thief does so by enrolling two admins, and having those settle the conflict. The query for the roster still lists the conflict. Two honest admins who settle a conflict leave the same facts. If the flag stayed in both cases, it would stay after every ordinary conflict until a root had signed a roster.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 2607: a revoked thief is a lone depot's only witness, for itself
 
-Status: limit B. A depot that meets nobody but a thief goes on trusting that thief, whose revocation never reaches it. The caller sends the same bytes whether it was revoked elsewhere or is honest and cut off with the depot, and a refusal in both cases would stop two honest devices for good. An operator who prefers that refusal sets `news_within`.
+Status: limit B. **A depot that meets nobody but a thief goes on trusting that thief,** because the revocation never reaches it. The caller sends the same bytes whether it was revoked elsewhere, or is honest and as isolated as the depot. If the depot refused in both cases, two isolated honest devices would stop for good. An operator who prefers that refusal can set `news_within`.
 
 **Found by** reading: the manual admits it, and `news_within` ends it. But that is off by default. **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 2652: a removed member is allowed again, although nobody added him
 
-Status: limit F. A removed member is allowed again if another admin, who had not heard of the removal, signs a higher version that lists him, or if the admin who removed him is revoked. The first is a rule of the design and no impossibility: the highest version wins, and the device sees the undone removal and flags it. In the second, the admin's removal has the same bytes as one that her thief signed. To remove a member for good, revoke its key.
+Status: limit F. **A removed member can be allowed again, in two ways.** First, another admin who had not heard of the removal may sign a higher version that lists him. That is a choice of the design, and could be avoided: the highest version wins, and the device sees that a removal was undone and flags it. Second, the admin who removed him may be revoked. Her removal then stops counting, because it has the same bytes as a removal that her thief might have signed. To remove a member for good, revoke the member's key.
 
 **Found by** a reading of the limits, where it is limit F. **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 3384: an earlier key that only its device has named leaves `status` when the new key is revoked
 
-Status: limit A. A device moves by a request that reaches its sponsor without the earlier keys, and is revoked before its own word on them has reached that sponsor or a revoker above her. The admins who lack the word are not told of the earlier key. They hold the same facts as if the device had been a newcomer.
+Status: limit A. **A device is revoked before its new sponsor has learnt of its earlier key.** The device moved to that sponsor by a request that arrived without the list of its earlier keys. It is then revoked before its own statement of those keys has reached the sponsor, or a revoker above her. The admins who lack that statement are not told of the earlier key. They hold the same facts as if the device had been a newcomer.
 
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fix of [bug 1015](bug-1015-a-request-without-its-trail.md) left it.
 

@@ -1,6 +1,6 @@
 # Bug 371: an answer came from an older roster before the remnants were back
 
-Status: limit A. Damage destroys a roster that removes a member, and for a whole period afterwards no peer brings a copy. The device refuses meanwhile, and then answers from the older roster, as its witnesses do. A destroyed removal looks like a destroyed harmless roster, and a wait without end would stop that team for good.
+Status: limit A. **Damage destroys a roster that removes a member, and no peer brings a copy for a whole period.** The device refuses during that period. Afterwards it answers from the older roster, as its witnesses do. A destroyed removal looks just like a destroyed harmless roster, and waiting without end would stop that team for good.
 
 **Found by:** an independent check of the fix of bug 207, by reading. A check of the fix of bug 320 staged it.
 

@@ -1,6 +1,6 @@
 # Bug 4256: a hearer dropped the revocation of a cut-off key, and later trusted that key
 
-Status: limit A. A single datagram is too small for the whole revocation, and the hearer knows the key only by another enrollment than the one that it names. The hearer says `unknown_key`, and needs a broadcast's later repeat or a meeting. The short form leaves out what the named enrollment holds, so without that no device can tell it from a forgery.
+Status: limit A. **A short datagram names an enrollment that the receiver lacks.** If a whole revocation does not fit a single datagram, the datagram leaves out the parts that are in the key's enrollment. A receiver that knows the key only by another enrollment reports `unknown_key`, and needs a later repeat of the broadcast, or a meeting. Without the named enrollment, no device can tell such a datagram from a forgery.
 
 **Found by** an independent check of the clients.
 

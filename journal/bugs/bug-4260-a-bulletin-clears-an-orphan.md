@@ -1,6 +1,6 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
-Status: limit D. Over 256 revoked keys have no live enrollment at a bulletin's signer, and their revocations were signed by fallen, unknown or distant keys, or by devices, or do not fit the list. The bulletin then clears some, at a depot that holds a live enrollment and lacks the revocation. A thief can make any number of such revocations, and the signer cannot tell hers from honest ones. Some bound is forced, though not this figure.
+Status: limit D. **A bulletin can clear a key that its signer knows to be revoked.** This takes over 256 revoked keys of which the signer holds no live enrollment, and whose revocations either do not fit the bulletin's list, or were signed by devices or by keys that are revoked, cut off, unknown or in another branch. The bulletin then clears some of those keys, at a depot that holds a live enrollment of the key and lacks its revocation. A thief can make any number of such revocations, and the signer cannot tell them from honest ones. Some bound is unavoidable, though this figure is a choice.
 
 **Found by** an independent check of the core.
 

@@ -1,6 +1,6 @@
 # Bug 4300: a mistaken config moved the second copy, and a restore then forgot a revocation
 
-Status: limit C. If a person abandons a former second folder that takes no write, and an image of the device from before that is then restored beside it, that folder vouches for the old store. Every byte that the device can find is then as at a plain boot before the move.
+Status: limit C. **An abandoned second folder can vouch for an old store.** A person abandons a former second folder that takes no writes, and later restores an image of the device from before that time, with the abandoned folder still in place. The device does not notice the restore. Every byte that it can find is the same as after an ordinary boot before the folder was abandoned.
 
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 496: a peer that is refused for a dropped revocation goes on saying yes
 
-Status: limit A. A peer's disk is so full that it has kept only the name of a revoked key, and that peer is not above the key. It refuses the revoked device, cannot prove why, and that device goes on answering until its period ends or it meets a holder of the revocation. A stolen tablet can send the same bytes, and could stop answers anywhere if they were believed.
+Status: limit A. **A peer knows that a device is revoked, but has no proof.** The peer's disk was so full that it kept only the name of the revoked key, and the peer is not above that key. It refuses to meet the revoked device, but cannot prove why. The revoked device therefore goes on answering, until its period ends or it meets a holder of the revocation. A stolen tablet can send the same refusal, and could stop answers anywhere if devices believed it.
 
 **Found by:** reading the code, during the fix of bug 493.
 

@@ -1,6 +1,6 @@
 # Bug 5104: after a move failed on a full disk, the next request lacked the subkeys' revocations
 
-Status: limit A. A device with more than about four subkeys moves, and its request has no room for all their revocations. Its sponsor trusts the others until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code. Some bound is forced, though not this figure.
+Status: limit A. **A device with more than about four subkeys moves to a new sponsor.** Its request has no room for the revocations of all its old subkeys. The sponsor trusts the remaining subkeys until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code. Some bound is unavoidable, though this figure is a choice.
 
 **Found by** an independent check of the operator's tools. **Fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 69: the judges look only at what a device holds now (partly)
 
-Status: limit C. A device that loses both its store and its second folder forgets its revocations, and trusts those keys until a peer brings the revocations again. It then has the same empty folders, and hears the same witnesses, as a device that never heard of them. A refusal in both cases would stop every wiped device for good.
+Status: limit C. **A device that loses both its store and its second folder forgets its revocations.** It trusts those keys until a peer brings the revocations again. It has the same empty folders, and hears the same witnesses, as a device that never heard of them. If it refused in both cases, every wiped device would stop for good.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

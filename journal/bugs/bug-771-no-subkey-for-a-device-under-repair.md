@@ -1,6 +1,6 @@
 # Bug 771: a device under repair was handed no revocation of a subkey, and no orphan
 
-Status: limit A. A device that is under repair hears at most 8,192 of a carrier's revoked keys in one call, the latest 2,048 among them, and keeps only as many as fit that carrier's share of its room. After the repair it trusts any others until it meets a holder of their revocations. A device that cannot read its store cannot tell an honest carrier from a revoked thief with junk, so it must bound what it hears and keeps, and a refusal whenever a peer has more would let any such thief stop its answers. Some bound is forced, though not these figures.
+Status: limit A. **A device that is repairing its store takes only so many revocations.** In one call it hears at most 8,192 of a peer's revoked keys, among them the latest 2,048, and it keeps only as many as fit that peer's share of its room. After the repair it trusts any other keys until it meets a holder of their revocations. While it cannot read its store, it cannot tell an honest peer from a revoked thief with junk, so it must bound what it hears and keeps. If it refused whenever a peer had more, any such thief could stop its answers. Some bound is unavoidable, though these figures are a choice.
 
 **Found by:** a tester of the core.
 

@@ -1,6 +1,6 @@
 # Bug 772: an enrollment crossed without the revocation in the spare
 
-Status: limit A. A device whose disk is completely full may know that a key is revoked, and yet have no room for the proof. It still passes that key's enrollment on, and the receiver trusts the key on the word of another witness that has not heard. The receiver cannot tell an unproved warning from a thief's lie, and the key's thief can show it the enrollment anyway.
+Status: limit A. **A device whose disk is completely full may know that a key is revoked, and yet have no room for the proof.** It then cannot warn its peers, but still passes the key's enrollment on. The receiver trusts the key if another of its witnesses has not heard of the revocation. The receiver could not tell an unproved warning from a thief's lie, and the key's thief can show it the enrollment anyway.
 
 **Found by** a tester of the core. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
-Status: limit C. An admin enrolls keys or signs rosters while she is away during a handover, and her store is wiped before she has signed them again. They fall with the leaver, and those keys need a rescue. The only copy that could still count was on that disk, and the wiped device holds just what it would if she had signed nothing.
+Status: limit C. **An admin's store is wiped in the middle of a handover.** She enrolled keys or signed rosters while she was out of touch, and the wipe came before she had signed them again under the successor. Those facts are cut off when the leaving admin is revoked, and the enrolled keys need a rescue. The only copy that could still have counted was on the wiped disk, and her device now holds just what it would if she had signed nothing.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 

@@ -1,6 +1,6 @@
 # Bug 83: a handed-over key is denied until its copy comes
 
-Status: limit A. If a leaving admin's revocation reaches a device before her successor's copies of her enrollments, the device denies the handed-over keys until those copies come. It holds the same revocation whether she was stolen or her keys were taken over out of its sight. A refusal in both cases would replace the denial below every stolen admin, with nothing to end it.
+Status: limit A. **In a handover, the leaving admin's revocation arrives before her successor's copies of her enrollments.** The device then denies the handed-over keys until those copies arrive. It holds the same revocation whether she was stolen, or her keys were taken over without its knowledge. If it refused in both cases, it could never deny a key below a stolen admin, and nothing would end that refusal.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 

@@ -1,6 +1,6 @@
 # Bug 85: an old head hid damage to the log
 
-Status: limit C. If every file in both folders but the log is put back to before a commit, and the log is cut or spoilt within that commit, the loss passes for a power cut. The files are the very ones that a power cut in that commit leaves, and to refuse after each of those would leave a team that loses power together with no witness.
+Status: limit C. **The loss of a commit can pass for a power cut.** That takes two faults together: every file in both folders except the log is restored to its state before the commit, and the log is truncated or damaged within that commit. A power cut during the commit leaves exactly the same files. If a device refused after every such power cut, a team that loses power together would be left with no witness.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
