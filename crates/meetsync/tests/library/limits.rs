@@ -65,12 +65,12 @@ fn the_manual_has_the_limits_of_meetings() {
     use meeting::*;
     let rows: &[(&str, &[usize])] = &[
         ("revocations that a revoked or cut-off peer hands over", &[MAX_FINAL_REVOCATIONS]),
-        ("keys that it names", &[FURTHER_IN_ALL]),
+        ("keys that such a peer names", &[FURTHER_IN_ALL]),
         ("revocations that a peer from before release 0.2.0", &[MAX_FINAL_REVOCATIONS]),
         ("revocations that peers with no common version", &[MAX_FINAL_REVOCATIONS]),
         ("revocations that a disk which takes no write", &[MAX_HANDED_BEYOND]),
         ("differing pages", &[NEAR_PAGES, PAGES_BLINDLY, PAGES_FOR_PAID_ORPHAN]),
-        ("lists of 1,024 dead keys", &[MAX_INQUIRIES, INQUIRIES_IN_VAIN]),
+        ("lists of 1,024 cut-off keys", &[MAX_INQUIRIES, INQUIRIES_IN_VAIN]),
         ("revocations that are pushed by a peer's tally", &[PUSHED_BY_TALLY, PUSHED_FOR_EACH_TALLIED]),
         ("chains that a device shows", &[MAX_CHAINS, MAX_SHOWN_FACTS]),
         ("messages that wait", &[MAX_WAITING_MESSAGES, 2 * MAX_WAITING_BYTES]),
