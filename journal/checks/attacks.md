@@ -4,7 +4,7 @@ The simulator finds only what its authors thought of. So each design was also at
 with a stolen device key, an admin's and a coordinator's, before and after revocation; as a stranger on the same network; as another user of the machine; and as a web page in the admin's browser.
 
 Each finding has a test that failed before its fix, in `crates/meetsync/tests/thieves/` or `crates/meetsync-cli/tests/cli/crowding.rs`.
-Work is counted in reads of the disk. Sizes beyond those of the tests are arithmetic, not measurements. [The promises](../../docs/behaviour.md#what-a-thief-can-still-do) list what a thief can still do.
+Work is counted in reads of the disk. Sizes beyond those of the tests are arithmetic, not measurements. [The promises](../../docs/threats.md#what-a-thief-can-still-do) list what a thief can still do.
 
 **The lesson:** we answered the first two rounds case by case, each with a cap or a special rule, and a later check [got round those caps](../decisions/blind-spots.md). What lasted were the changes of design.
 

@@ -21,7 +21,7 @@ By reading, a wiped witness that still runs 0.2.0 now also counts as one that ma
 The gap itself must still have a cause. The older rule for the fleet's own peers has the same flaw.
 *Narrowing:* the call must overlap a run of the device, and that run's `tight_since` must be no later than the call's end plus the skew.
 
-**The last assertion of [bug 8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md)'s test.** The assertion against the wrong yes is unchanged, and the longer refusal is what [the manual](../../docs/behaviour.md#facts-that-it-cannot-name) says.
+**The last assertion of [bug 8701](../bugs/bug-8701-a-lost-file-of-names-and-a-wipe.md)'s test.** The assertion against the wrong yes is unchanged, and the longer refusal is what [the manual](../../docs/behaviour.md#gaps) says.
 But the old test showed that the device answers again (promise 10). Now one that refuses for ever, for any reason, passes.
 *Narrowing:* also assert the reason `facts_missed`, then run `declare-current --handed-in-again`, and assert `NO`.
 

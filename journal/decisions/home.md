@@ -8,7 +8,7 @@ The history checker also found a device that refused everything for good: its di
 
 ## The choice
 
-**Make a revocation durable in a small write-ahead file, and index it whether or not the log can follow.** It is then in the sums, and a full phone needs no special path. [The architecture](../../docs/architecture.md#the-home) describes it.
+**Make a revocation durable in a small write-ahead file, and index it whether or not the log can follow.** It is then in the sums, and a full phone needs no special path. [The architecture](../../docs/architecture.md#the-revocation-write-ahead-log) describes it.
 
 The home is not where revocations stay. One fact in seven is a revocation, 88 MiB in all at 3 million facts, and marks need the index. The log and the second copy keep them.
 The first prototype removed 4,190 lines and added 1,071, and the second 3,958 and 1,702. What follows added about 800 more.

@@ -5,7 +5,7 @@
 A device listed the rosters that its disk had declined or lost, and said yes wherever that list was silent. But a peer that is told of a full disk holds back everything except revocations, so most of what is missing is never seen.
 On real daemons, [a tablet allowed 22 of 24 removed members](../bugs/bug-6000-held-back-removals-are-passed-over.md) after one meeting on a full disk. Bugs 371, 3420, 5520 and 4100 were other ways for the list to be silent.
 
-[The manual](../../docs/behaviour.md#facts-that-it-cannot-name) has the rule, and `ingest/gap.rs` the code.
+[The manual](../../docs/behaviour.md#gaps) has the rule, and `ingest/gap.rs` the code.
 
 ## The rules that were tried
 

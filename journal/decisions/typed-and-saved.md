@@ -42,7 +42,7 @@ A sheet was saved again in 46 ways. 35 gave the same enrollments, 6 had been cha
 | `store.new/` | | the store that `provision` is building. If that is killed, the next start removes it |
 | `fresh` | 0600 | a file that holds its own inode number, from when the key is made until it has a store. Without it, or if it is a copy, a new store counts as a wiped one |
 | `later-KEY` | 0600 | an empty file, from when a device that has not caught up takes a new key until its next start. With it, a store that was new still counts as new |
-| `store/` | 0700 | the facts, and one file of the [home](../../docs/architecture.md#the-home), of 10 MiB. With `metered_peers`, also a note of what they have used |
+| `store/` | 0700 | the facts, and one file of the [home](../../docs/architecture.md#the-revocation-write-ahead-log), of 10 MiB. With `metered_peers`, also a note of what they have used |
 | `store.revocations/` | 0700 | a second copy of every revocation, about 215 bytes each, and the other file of the home. Also a copy of the list of awaited facts |
 | `api.sock` | 0600 | the local API, while the daemon runs. A socket's path holds about 100 bytes; on Linux the commands manage deeper folders too |
 | `lock` | 0600 | held with `flock` by the one process that has the store open |

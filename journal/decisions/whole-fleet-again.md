@@ -37,7 +37,7 @@ It played `dfa01dd8`. That has [the filter beside a flood](filter-of-the-tally.m
 Five hours of the schedule took 2,163 s. Outside the surge that is 12 times the real rate of 42 meetings a second, and within it 1.2 times. The machine that holds the larger flood had 8 cores.
 Fifty machines were cut off from 363 to 571 s. Eight lost power at 1,017 s, the peak of the surge, and eight at 1,098 s. That cut short 5 of 380 upgrades. One machine was frozen at 1,620 s, so that its history could be copied, and then destroyed.
 It cost 462 core-hours, of which a rehearsal on three machines took 2.4. Packed by zstd, the kit had 1.7 GB.
-The rehearsal on one machine drew three alarms, since the judge did not know [a partial device's further orphans](../../docs/caps.md#orphans). It was changed before the run.
+The rehearsal on one machine drew three alarms, since the judge did not know [a partial device's further orphans](../../docs/caps.md#unattached-revocations). It was changed before the run.
 
 | check | the first run | four hours | the busy hour | target |
 | --- | --- | --- | --- | --- |
