@@ -1,6 +1,6 @@
 # Bug 1290: on a tight disk an audit takes twice the memory that it did
 
-Status: open (cost). On a full disk, an audit takes up to 100 bytes of memory for each fact.
+Status: open (cost). On a nearly full disk, an audit cannot sort on disk, and takes up to 100 bytes of memory for each fact. Free some space before you audit a large store.
 
 **Found by:** an independent check.
 

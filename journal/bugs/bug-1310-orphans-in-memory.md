@@ -1,6 +1,6 @@
 # Bug 1310: memory grows with the orphans
 
-Status: open (cost). Memory grows with the revoked keys that have no live enrollment.
+Status: open (cost). A device's memory grows by about 80 bytes for each revoked key that has no live enrollment. Many such keys arise when a large subtree is cut off.
 
 **Open.** No answer is wrong, and nothing is lost.
 

@@ -1,6 +1,6 @@
 # Bug 145: a revoked thief's orphans kept devices from catching up
 
-Status: open (stall). A thief who revokes thousands of made-up keys can keep short meetings from finishing.
+Status: open (stall). A thief who revokes thousands of made-up keys can keep short meetings on a poor link from finishing, even after the stolen key is revoked. Honest facts still cross, but a new device does not catch up. A longer meeting, or several meetings with the same peer, end that.
 
 **Found by:** an independent check of the fixes of bugs 13 and 100, which caused it.
 

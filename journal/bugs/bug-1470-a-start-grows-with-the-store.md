@@ -1,6 +1,6 @@
 # Bug 1470: a start grows with the store
 
-Status: open (cost). Each start reads the whole second copy of the revocations, so it takes longer as they grow.
+Status: open (cost). After each start, a device reads its whole second copy of the revocations in the background. That takes longer as revocations accumulate, and an app that is killed often repeats it each time.
 
 **Open.** No answer is wrong, and nothing is lost.
 

@@ -1,6 +1,6 @@
 # Bug 1508: a thief's share of a partial device is that of the largest network
 
-Status: open (cost). A stolen admin can put 748 MB on a partial device.
+Status: open (cost). A stolen team admin can put 748 MB of junk on a partial device that keeps her team, where a whole device takes 91 MB. Revoke her, and run `compact`.
 
 **Found by** [an independent check](../checks/partial-check.md#what-a-thief-costs): 748 MB, where a whole device took 91. **Open.**
 

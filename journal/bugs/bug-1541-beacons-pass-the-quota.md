@@ -1,6 +1,6 @@
 # Bug 1541: on Bluetooth, a distant thief's revocations pass the quota
 
-Status: open (stall). Over Bluetooth, a thief can triple a team's meetings.
+Status: open (stall). A thief who keeps signing revocations can make a team's devices meet over Bluetooth about three times as often as their budget intends, even from far away. Revoke the stolen key.
 
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 

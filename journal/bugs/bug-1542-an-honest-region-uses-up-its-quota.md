@@ -1,6 +1,6 @@
 # Bug 1542: an honest region's bad day uses up its quota of rounds
 
-Status: open (stall). Past about 43 revocations a day in a region, further ones can take minutes.
+Status: open (stall). If a region revokes more than about 43 devices in a day, its quota of urgent calls is used up. Further revocations from that region can then take minutes to reach a team's other devices.
 
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 1543: a backlog on a metered link passes the cap, and slows the asking for revocations
 
-Status: open (stall). During a backlog, a metered link moves up to 1.8 times what is counted.
+Status: open (stall). While a device fetches a backlog over a metered link, the link carries up to 1.8 times the bytes that the device counts. Set `metered_bytes_per_day` to half of what you can afford.
 
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 1544: every start takes seconds while the home stands in for the second copy
 
-Status: open (cost). While the second copy of the revocations is lost and the disk is full, each start takes seconds.
+Status: open (cost). If a device has lost its second copy of the revocations, and its disk is too full to write a new one, each start takes seconds. Free some space.
 
 **Found by** [an independent check](../checks/check-of-the-radio.md). **Open,** and made smaller.
 

@@ -1,6 +1,6 @@
 # Bug 1581: a thief elsewhere has an honest team listed in a bulletin
 
-Status: open (stall). A team that a rebooted coordinator's bulletin lists stays listed until the next regular one, if she restarts or another suspect gets no second word.
+Status: open (stall). After a boot, a coordinator's bulletin does not clear a team for which she still lacks an independent witness. She normally signs another bulletin once she has one. If she restarts first, or still lacks a witness for some other key, the team waits for her next regular bulletin. This matters only where `news_within` is set.
 
 **Found by:** an independent check, on real daemons. It came with the fix of [bug 1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md). **Fixed.**
 

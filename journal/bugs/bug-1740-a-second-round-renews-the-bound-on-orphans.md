@@ -1,6 +1,6 @@
 # Bug 1740: a second round renews a meeting's bound on orphans
 
-Status: open (stall). A new device's briefing can bring twice a meeting's bound of orphans.
+Status: open (stall). In a new device's first meeting with its sponsor, twice the usual bound of unattached revocations can cross. That costs airtime only.
 
 **Found by:** [the run of 40,000 devices](../checks/the-fleets-61-alarms.md), twice. **Fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 1770: a device that is filled in one meeting leaves honest facts out of another
 
-Status: open (stall). A meeting with 0.2.0 or earlier can leave honest facts for the next if over 128 revoked keys arrive meanwhile. Between newer devices that takes three such bursts, or one just as the meeting ends.
+Status: open (stall). If over 128 revoked keys reach a device from elsewhere during a meeting with release 0.2.0 or earlier, that meeting can leave honest facts behind. Between newer devices it takes three such bursts, or one just as the meeting ends. The next meeting brings those facts.
 
 **Found by** [an independent check](../checks/last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Fixed** between devices of this release, [within a bound](#what-is-left). No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
 

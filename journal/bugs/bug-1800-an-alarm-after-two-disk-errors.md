@@ -1,6 +1,6 @@
 # Bug 1800: two disk errors and a power cut raise the alarm
 
-Status: open (stop). Two failed syncs and a power cut need an operator if over 46 revocations, or a packed announcement, were being written.
+Status: open (stop). If two syncs of the disk fail and the power is then cut while over 46 revocations, or a peer's unread announcement, are being written, the device raises the alarm and answers nothing. Import the revocations again, and run `declare-current --handed-in-again`.
 
 **Found by** [the simulator](../checks/the-last-100000-seeds.md), with the usual caps. **Partly fixed.** It is what the fix of [bug 1620](bug-1620-an-alarm-after-one-failed-sync.md) left.
 

@@ -1,6 +1,6 @@
 # Bug 2030: a restart on a full disk voids the cursors
 
-Status: open (cost). A cursor ends with a restart if a full disk's log lacked over 64 revocations before it.
+Status: open (cost). If a full disk has taken over 64 revocations for which its log had no room, a restart makes the latest cursors void. A client of the API must then read again from 0. Nothing is skipped.
 
 **Found by** independent checks of the clients, and of the record. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 2354: peers that answer late take the dialed meetings past max_meetings
 
-Status: open (stall). Peers that answer late can take a device's dialed meetings past `max_meetings`.
+Status: open (stall). If peers take over a second to answer a call, a device can have more dialed meetings at once than `max_meetings` allows.
 
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Open.** The fix of bug 2303 bred it, and names it as a cost.
 

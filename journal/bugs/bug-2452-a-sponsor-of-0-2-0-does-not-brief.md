@@ -1,6 +1,6 @@
 # Bug 2452: a sponsor of release 0.2.0 briefs no new device in short meetings
 
-Status: open (stall). A new device whose sponsor runs 0.2.0 and holds orphans needs that sponsor again after each restart, until a meeting has finished.
+Status: open (stall). If a new device's sponsor runs release 0.2.0 and holds unattached revocations, the new device must meet that sponsor again after each restart before it answers. That ends once one of their meetings has run to its end, or the sponsor is upgraded.
 
 **Found by** an independent check of the fix of [bug 2051](bug-2051-a-briefing-without-orphans.md), which bred it. **Partly fixed.**
 

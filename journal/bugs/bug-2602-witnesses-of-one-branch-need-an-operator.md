@@ -1,6 +1,6 @@
 # Bug 2602: after a boot, witnesses of one branch leave a device needing its operator
 
-Status: open (stop). A boot stops some answers, if all witnesses in reach lie in one branch.
+Status: open (stop). After a boot, a device needs a witness from another branch of the tree before it answers about its first witness's branch. If all the witnesses in reach lie in one branch, those refusals do not end. Run `declare-current` if the device was not restored, or set `never_restored` beforehand.
 
 **Found by** the simulator, once [a power cut no longer excused an operator](../decisions/narrower-excuses.md). **Open.** It breaks promise 10, which lets only limit C need one. The manual has long said that two devices alone refuse about each other after each boot.
 

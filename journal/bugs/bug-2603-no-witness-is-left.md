@@ -1,6 +1,6 @@
 # Bug 2603: a device that has kept a copy needs its operator if no whole witness is left
 
-Status: open (stop). A device that has lost its store gives no answers if no witness that keeps the whole network is left.
+Status: open (stop). A device that has lost its store must catch up from a confirmed device that keeps at least as much as it does. If no such device is left, it answers nothing. Provision one device from a snapshot, or declare one current.
 
 **Found by** the simulator and the history checker, once [limit C needed the loss of every copy](../decisions/narrower-excuses.md). **Open.** It breaks promise 10.
 

@@ -1,6 +1,6 @@
 # Bug 2605: one full tablet anywhere makes every restart count as a boot
 
-Status: open (stall). One full tablet anywhere can make every restart count as a boot.
+Status: open (stall). If a stolen tablet anywhere has filled its allowance, no meeting is complete. A new or booted device then treats every restart as a boot, and needs two witnesses each time. Revoke the tablet.
 
 **Found by** an independent check of the core, on real daemons of 0.2.0. **Open.** It breaks promise 11. No answer is wrong.
 

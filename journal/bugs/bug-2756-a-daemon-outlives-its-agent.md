@@ -1,6 +1,6 @@
 # Bug 2756: a daemon could not revoke once its ssh-agent had restarted
 
-Status: open (stop). A daemon that has its key only from ssh-agent must be restarted once the agent's socket changes.
+Status: open (stop). A daemon that has its key only from ssh-agent signs nothing once the agent's socket has changed, as after a new login. Restart the daemon.
 
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 2758: with a key in ssh-agent, `accept` dropped the members' secret in silence
 
-Status: open (stop). A key in ssh-agent cannot open a welcome, so its device answers nothing until a meeting brings the members' secret.
+Status: open (stop). A key in ssh-agent can only sign, so it cannot decrypt the members' secret in a welcome ticket. Its device answers nothing until it has met a device that has the secret, such as its sponsor.
 
 **Found by** an independent check of the operator's tools. **Partly fixed.**
 

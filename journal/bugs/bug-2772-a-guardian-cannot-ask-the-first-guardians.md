@@ -1,6 +1,6 @@
 # Bug 2772: a guardian under a second sponsor cannot always ask the first guardians
 
-Status: open (stall). Guardians on 0.2.0 refuse a petition that names another sponsor's guardians, and the console counts a guardian of two enrollments under only one.
+Status: open (stall). A key with two sponsors can have two sets of guardians. Guardians who run release 0.2.0 refuse to cosign a petition that names the other set. And the console counts a guardian who is in both sets towards only one of them. Upgrade the guardians, and use the command line.
 
 **Found by** an independent check of the handover's fixes. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 294: a revoked thief's orphans stop the import of an honest bundle
 
-Status: open (stall). A stranger's file can fill the room for facts that come ahead of their chains, and an import ignores allowances.
+Status: open (stall). A file from a stranger can fill the room for facts that arrive ahead of their authors' enrollments, for good. Such facts are then refused as `too_many_pending`, unless they come together with those enrollments. An import also ignores allowances, so import only files that you trust.
 
 **Found by:** an independent check of the fix of [bug 273](bug-273-bundles-leave-out-orphans.md).
 

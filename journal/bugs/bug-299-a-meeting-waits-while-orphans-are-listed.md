@@ -1,6 +1,6 @@
 # Bug 299: after a flood, a short meeting waits while the orphans are listed
 
-Status: open (stall). When an admin with thousands of revoked keys below her is revoked, short meetings do not finish until maintenance has listed those keys.
+Status: open (stall). After the revocation of an admin who has thousands of revoked keys below her, a device needs some seconds to list those keys. Short meetings in that time are reported as cut, though other facts still cross.
 
 **Found by:** playing the twelve scenarios, shortened, at `64cc276a`. They had last been played at `fe23e1f`, before the fix of bug 13, with no violation.
 

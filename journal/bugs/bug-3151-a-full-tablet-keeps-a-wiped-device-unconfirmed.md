@@ -1,6 +1,6 @@
 # Bug 3151: one stolen tablet kept a wiped device unconfirmed
 
-Status: open (stall). A stolen admin who has filled her subtree at every witness keeps a wiped device from being a witness. So does a stolen tablet, if the second copy is lost too.
+Status: open (stall). If a stolen admin has filled her subtree on every witness, a device that was wiped stays unconfirmed, and so cannot be a witness. A stolen tablet has the same effect if the wiped device has also lost its second copy of the revocations. Revoke the stolen key.
 
 **Found by** an independent check of the core. **Partly fixed.**
 

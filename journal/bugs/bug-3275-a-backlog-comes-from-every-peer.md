@@ -1,6 +1,6 @@
 # Bug 3275: a backlog is fetched from every listed peer at once
 
-Status: open (stall). A backlog is fetched from every listed peer at once.
+Status: open (stall). A device that is far behind fetches its backlog from all its listed peers at once, so the same facts cross several times. On a slow link, list fewer peers until it has caught up.
 
 **Found by** an independent check of the core. **Open.**
 

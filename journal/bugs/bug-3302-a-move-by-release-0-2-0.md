@@ -1,6 +1,6 @@
 # Bug 3302: no start after release 0.2.0 has moved the second copy
 
-Status: open (stop). If release 0.2.0 has moved the second copy of a device with a blank seal, and the former folder is gone, the upgrade starts only once two files are deleted.
+Status: open (stop). A device may not start after an upgrade if `never_restored` was changed under release 0.2.0, and the former folder was deleted. This happens if the device was waiting for an independent witness, or had failed to write its folder stamp. Delete the two files that the error names.
 
 **Found by** [an independent check of the second copy's fixes](../checks/second-copy-fixes-checked.md). **Partly fixed.** The fix of [bug 2260](bug-2260-a-restore-undoes-the-pointer.md) bred it.
 

@@ -1,6 +1,6 @@
 # Bug 3320: in a large network, a partial device refuses about a region that has room
 
-Status: open (stop). A device that keeps a region of over 252 MB refuses as `no_room` until a root raises that allowance, although whole devices have room.
+Status: open (stop). Once a region's facts exceed about 252 MB, a partial device that keeps that region refuses as `no_room`, although whole devices have room. A root ends that by running `allowance raise` for the region's coordinator.
 
 **Found by** an independent check of the fix of bug 3000, which bred it. **Open.**
 

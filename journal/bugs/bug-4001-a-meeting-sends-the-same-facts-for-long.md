@@ -1,6 +1,6 @@
 # Bug 4001: a meeting with a full disk sends the same facts thousands of times
 
-Status: open (stall). With the simulator's smallest caps, a meeting with a full disk sends the same facts thousands of times, until it is cut.
+Status: open (stall). In the simulator, with its smallest caps, a device sends the same facts thousands of times to a peer whose disk is full, until the meeting is cut. This has not been seen with the usual caps.
 
 **Found by** the simulator, at `2d3048cc`: 3300000452 and perhaps 3300000493 with `--resuming`. **Open.** No judge fails.
 

@@ -1,6 +1,6 @@
 # Bug 4150: the 16th honest handover of a region could not be completed
 
-Status: open (stall). After 15 handovers to successors whom no root enrolled, a device two levels below follows no more until it is compacted.
+Status: open (stall). After 15 handovers to successors whom no root has enrolled, a device two levels below them follows no further handover. Run `compact` on that device.
 
 **Found by** an independent check of the operator's tools. **Partly fixed:** wherever the device or a root chose the successors.
 

@@ -1,6 +1,6 @@
 # Bug 4200: the room for orphans was counted anew for each message
 
-Status: open (stall). After a wipe or a region's fall, a partial phone takes up to 4,096 old revocations of other regions, which cuts a few short meetings.
+Status: open (stall). After a device is wiped or a whole region is cut off, a partial phone can receive up to 4,096 old revocations from other regions. That happens once, and keeps a few short meetings from finishing.
 
 **Found by** an independent check of the core. **Partly fixed.**
 

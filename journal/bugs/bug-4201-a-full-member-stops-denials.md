@@ -1,6 +1,6 @@
 # Bug 4201: one stolen tablet stops a partial device's denials for its team
 
-Status: open (stall). While a listed member's subtree is full, a partial device refuses, and does not deny, that team's unlisted keys.
+Status: open (stall). If a member of a team has filled its allowance, a partial device cannot deny keys that the team's roster does not list, and refuses instead. Revoke that member, or ask a whole device.
 
 **Found by** an independent check of the core. **Open.** Release 0.2.0 has it too.
 

@@ -1,6 +1,6 @@
 # Bug 4202: a full disk is sent the same revoked subkeys in every meeting
 
-Status: open (stall). A full disk is sent the same revoked subkeys in every meeting, until it has room.
+Status: open (stall). A device whose disk is full is sent the same revocations of subkeys again in every meeting, which wastes airtime. Free some space.
 
 **Found by** an independent check of the core. **Fixed,** but for the wasted bytes. Release 0.2.0 has it too.
 

@@ -1,6 +1,6 @@
 # Bug 4267: `open` just after `shut_down` can find the folder in use
 
-Status: open (cost). In an app, `open` just after `shut_down` finds the folder in use while another thread's call goes on.
+Status: open (cost). In an app, `shut_down` does not wait for calls that other threads are still making. An `open` right after it can then find the folder in use. Try again once those calls have returned.
 
 **Found by** an independent check of the clients. **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 4372: a device that holds few facts gives up on its peer's long survey
 
-Status: open (stall). On a slow link, a device that holds few facts cuts a meeting as idle while its peer asks about thousands of keys in a full subtree.
+Status: open (stall). On a slow link, a peer may need a long time to ask about thousands of keys in a full subtree. A device that holds few facts takes that for an idle meeting, and cuts it. The next meeting goes on from there.
 
 **Found by** the simulator: `--bulletins --seed 4100005300` on `2d3048cc`. **Open.** Nothing is lost, and the meeting is reported as cut.
 

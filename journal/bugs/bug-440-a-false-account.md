@@ -1,6 +1,6 @@
 # Bug 440: a thief's false account makes honest keys wait
 
-Status: open (stall). A thief's false account stops the answers about a full subtree's later keys for a period.
+Status: open (stall). A thief can falsely report that a full subtree holds further revoked keys. The device then refuses questions about keys that are enrolled there later, until the subtree has had room for one period.
 
 **Found by:** an attack on the fix of bug 412, by its author.
 

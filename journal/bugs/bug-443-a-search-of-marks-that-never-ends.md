@@ -1,6 +1,6 @@
 # Bug 443: beside a thief's revoked subkeys, short meetings are always cut
 
-Status: open (stall). Over ten thousand of a thief's revoked subkeys can keep short meetings `cut`, and fewer on a weak link or with a peer of 0.2.0.
+Status: open (stall). If a thief has revoked over ten thousand subkeys in a full subtree, short meetings can always end as `cut`. Fewer are enough on a weak link, or with a peer of release 0.2.0. Answers and honest facts are not held up.
 
 **Found by:** an independent check of the fix of bug 441, with real daemons. That fix brought it. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 5002: a repair that lacks room does not say so, and its admin cannot revoke
 
-Status: open (stop). A damaged store whose disk is too full for the repair signs no revocation until space is freed.
+Status: open (stop). If a device's store is damaged and its disk is too full for the repair, the device cannot sign a revocation. Free some space.
 
 **Found by** an independent check of the record. **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # Bug 5054: `enroll --team` refused as stale, but had enrolled the key
 
-Status: open (cost). `enroll` can fail as stale with the key enrolled, if the agreement ends between its two signatures.
+Status: open (cost). `enroll` signs an enrollment and then a roster. If the device goes stale between the two, the command fails although the key is enrolled. Run the same command again after a meeting.
 
 **Found by** an independent check of the clients and the console. **Fixed.**
 

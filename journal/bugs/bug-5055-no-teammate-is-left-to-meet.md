@@ -1,6 +1,6 @@
 # Bug 5055: "No teammate is left to meet" while the whole team lacked the news
 
-Status: open (stall). A stolen admin's made-up teams slow `status` and the console, and add to the teammates yet to meet. Past eight teams, only listed members count.
+Status: open (stall). A stolen admin who makes up thousands of teams slows down `status` and the console, and adds made-up devices to the list of teammates that a revocation has yet to reach. Revoke her. Also, if over eight teams list a revoked key, that list of teammates has only the keys on their rosters.
 
 **Found by** an independent check of the clients and the console. **Fixed.**
 

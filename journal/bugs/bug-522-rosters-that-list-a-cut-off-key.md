@@ -1,6 +1,6 @@
 # Bug 522: rosters that list a cut-off key hardly cross in short meetings
 
-Status: open (stall). Large rosters may never cross in short meetings on a very poor link.
+Status: open (stall). On a very poor link, a roster with hundreds of members may never cross in short meetings. It needs one longer meeting.
 
 **Found by:** a tester of the core, with real daemons. No thief acts.
 

@@ -1,6 +1,6 @@
 # Bug 54: floods hold up honest facts and revocations
 
-Status: open (stall). Honest facts do not cross in a subtree that a stolen admin has filled.
+Status: open (stall). If a stolen admin has filled a subtree with junk, honest facts in that subtree do not cross either. Revoke her.
 
 **Found by:** an independent tester of meetings.
 

@@ -1,6 +1,6 @@
 # Bug 55: a repair starts over at each start
 
-Status: open (stop). A merge, a compaction, two rare steps of a repair or a large fact can start over for ever, if runs or meetings are short.
+Status: open (stop). Some long jobs start again from the beginning when they are interrupted: a merge of the index, a compaction, two rare steps of a repair, and the transfer of one large fact. If the process or the meeting never lasts long enough, the job never finishes.
 
 **Found by:** an independent tester of the store, at full size.
 

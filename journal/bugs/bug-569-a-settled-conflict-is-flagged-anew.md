@@ -1,6 +1,6 @@
 # Bug 569: a handover flags a conflict that the successor had settled
 
-Status: open (cost). A handover flags a settled conflict again.
+Status: open (cost). After a handover, `status` can flag a roster conflict again that the successor had already settled. No answer changes. Signing the same roster once more clears the flag.
 
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 

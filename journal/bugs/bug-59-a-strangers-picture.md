@@ -1,6 +1,6 @@
 # Bug 59: a stranger's small picture crashed a command, or held it
 
-Status: open (stop). A hostile picture takes 20 s to read.
+Status: open (stop). A picture that is crafted to confuse the reader of QR codes can hold a command up for 20 s, before it is rejected.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 590: a thief that stayed linked kept honest meetings waiting for the list of orphans
 
-Status: open (stall). Each fall of 1,024 enrollments makes meetings wait for a search of all revoked keys that are cut off.
+Status: open (stall). Each time a revocation cuts off 1,024 or more enrollments, a device searches all its revoked keys that are cut off, and meetings do not finish until it is done.
 
 **Found by:** an independent check of the fix of bug [299](bug-299-a-meeting-waits-while-orphans-are-listed.md), which caused it.
 

@@ -1,6 +1,6 @@
 # Bug 6200: a large team that was enrolled from above makes a partial device's meetings long
 
-Status: open (cost). A root or a coordinator has herself enrolled hundreds of devices in the scopes that a phone keeps. A meeting that brings any news then takes 400 bytes for each of them if the phone is the one that is called, or if that sponsor has enrolled as many others. With over a thousand it takes seconds. Let each team's own admin enroll its devices.
+Status: open (cost). If a root or a coordinator has herself enrolled hundreds of devices in the scopes that a partial phone keeps, the phone's meetings become long. A meeting that brings any news takes 400 bytes for each of those devices if the phone is the one that is called, or if that sponsor has enrolled as many devices elsewhere. With over a thousand devices it takes seconds. Let each team's own admin enroll its devices.
 
 **Bred by** the fix of [bug 6204](bug-6204-a-large-team-made-a-phone-keep-the-network.md). Before it, such a phone kept the whole network, or its coordinator's whole region.
 

@@ -1,6 +1,6 @@
 # Bug 6504: in a crowded team, a new member waits for the next bulletin, and a subkey gets no date
 
-Status: open (stall). One admin has revoked thousands of devices, and a depot demands recent news. Her new members are refused until the next bulletin, and her members' subkeys and any members beyond about 950 are always refused. Give each intake its own sponsor, and revoke only that.
+Status: open (stall). If one admin has revoked thousands of devices, a bulletin cannot clear all her remaining keys. A depot that sets `news_within` then refuses her new members until the next bulletin. It always refuses her members' subkeys, and any members beyond about 950. Give each intake of volunteers its own sponsor, and revoke only that sponsor.
 
 It is what is left of [bug 6503](bug-6503-an-overflow-refuses-honest-members.md), found by reading. A [voucher](../decisions/vouchers.md) names one chain that the signer knows. Clearing any other chain there would also clear a revoked key that a stolen admin has enrolled again.
 

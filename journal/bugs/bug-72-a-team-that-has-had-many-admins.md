@@ -1,6 +1,6 @@
 # Bug 72: a team that has had many admins was silenced from outside
 
-Status: open (stall). A team with a very long history can be refused.
+Status: open (stall). If a team has had over 256 admins, and also has over 256 roster versions in conflict above the one in force, a change elsewhere in the network can make a device refuse questions about that team. A complete meeting ends that, and so does one higher roster.
 
 **Found by:** the history checker, in an independent check.
 

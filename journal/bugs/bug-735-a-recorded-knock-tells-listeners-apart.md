@@ -1,6 +1,6 @@
 # Bug 735: a recorded knock tells apart two listeners without the secret
 
-Status: open (security). A device lacks the members' secret, and its key store is locked or its app runs no maintenance. An outsider who has recorded an answer to its request can then recognise it, until it has signed again. No verdict changes. Give a new device its welcome, or let it meet its sponsor at once.
+Status: open (security). A device that lacks the members' secret asks its peers for it, and normally signs a new request each time. It cannot do so if its key store is locked, or if its app runs no maintenance. An outsider who has recorded an answer to the old request can then recognise the device, until it has signed again. No verdict changes. Give a new device its welcome ticket, or let it meet its sponsor at once.
 
 **Found by:** an independent check, beside bug [734](bug-734-a-recorded-knock-tells-dialers-apart.md). It is older than the fix of bug 497.
 

@@ -1,6 +1,6 @@
 # Bug 756: a device whose new chain falls before it has heard goes on saying "not enrolled"
 
-Status: open (cost). A cut-off device can say that it is not enrolled.
+Status: open (cost). If a key above a new device is revoked before the device has received its own enrollment, the device reports that it is not enrolled, when in fact it is cut off. Rescue it under a trusted admin.
 
 **Found by:** the check of the frozen promises, in one of 200 stories (`stories.py`, seed 5260084).
 

@@ -1,6 +1,6 @@
 # Bug 8100: many thieves who enroll their keys in advance still slow revocations
 
-Status: open (stall). It takes dozens of stolen admins who enroll keys, wait until those have spread, and then revoke them a few at a time. An honest revocation then takes up to about 3 round trips beside 30 of them, a burst up to 6, and either up to 16 beside 100 of them. Revoke the thieves.
+Status: open (stall). Dozens of stolen admins can slow an honest revocation if they enroll keys, wait until those have spread, and then revoke them a few at a time. Beside 30 such thieves, one revocation takes up to about 3 round trips, and a burst of revocations up to 6. Beside 100, either takes up to 16. Revoke the stolen keys.
 
 No answer is wrong, and nothing is lost. It is what remains of [bug 1751](bug-1751-a-live-flood-slows-revocations.md), and no fix bred it.
 

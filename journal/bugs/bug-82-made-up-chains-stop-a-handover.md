@@ -1,6 +1,6 @@
 # Bug 82: a leaver's thief kept devices from following a handover
 
-Status: open (stall). A leaver with over 4,096 revoked keys cannot hand over.
+Status: open (stall). An admin who has revoked over 4,096 keys cannot hand her subtree over to a successor. The devices below her need a rescue instead.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 

@@ -1,6 +1,6 @@
 # Bug 8900: a thief can make a depot serve a crowd at one caller a second
 
-Status: open (stall). It takes a stolen admin, or two stolen keys, and 128 calls that they keep open at a depot. Other callers then swap announcements at once, but get their meetings one a second, for 10 s if the thief is silent and for up to two minutes if it pretends to lack revocations. A caller that has waited 30 s is cut. Revoke the thief.
+Status: open (stall). A stolen admin, or a thief with two stolen keys, can slow a depot down by keeping 128 calls open. Other callers still swap their latest revocations at once, but then get their meetings at a rate of one a second. That lasts for 10 s if the thief is silent, and for up to two minutes if the thief pretends to lack revocations. A caller that has waited for 30 s is cut. Revoke the stolen keys.
 
 **Bred by** [the depot's queue](../decisions/bad-day.md#callers). Before it, each newcomer took one of the thief's places at once. **Found by** [an independent check](../checks/check-of-the-faster-meeting.md).
 No answer is wrong. The five announced revocations cross each way, but a carrier's further ones wait with it.

@@ -1,6 +1,6 @@
 # Bug 8903: a partial phone that is dialed can spend its whole timeout on questions
 
-Status: open (stall). A partial phone's scopes have had very many admins and devices, and a whole device dials it. A meeting with nothing to bring can then take half a megabyte and over a second of the phone's processor, and it is cut if that outlasts `idle_timeout`. Let the phone dial, or raise that timeout.
+Status: open (stall). If a partial phone's scopes have had very many admins and devices, a meeting in which a whole device dials the phone is expensive. Even with no news it can take half a megabyte and over a second of the phone's processor, and it is cut if that outlasts `idle_timeout`. Let the phone dial instead, or raise that timeout.
 
 **Found by** the history checker with `--partial --old-program`, in [an independent check](../checks/check-of-the-faster-meeting.md). No answer is wrong, and the speed work did not breed it.
 

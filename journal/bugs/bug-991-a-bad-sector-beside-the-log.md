@@ -1,6 +1,6 @@
 # Bug 991: a bad sector of the second copy or the manifest stops a device for good
 
-Status: open (stop). One bad sector of the second copy can stop the answers of a store that has lost its past.
+Status: open (stop). If a device has lost its store, and one sector of its second copy of the revocations is unreadable too, the device can refuse to answer for good. That sector may hold the only copy of a revocation.
 
 **Found by:** [an independent check](../checks/home-check.md), which put a bad sector under each file in turn.
 

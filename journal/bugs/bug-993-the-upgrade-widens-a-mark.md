@@ -1,6 +1,6 @@
 # Bug 993: the upgrade turns one thief's mark into the alarm
 
-Status: open (stop). A device on which release 0.1.0 had marked a subtree as incomplete needs an operator after the upgrade.
+Status: open (stop). If a flood of revocations overflowed a device's full disk under release 0.1.0, the device raises the alarm after the upgrade, and answers nothing. Import the revocations again, and run `declare-current --handed-in-again`.
 
 **Found by:** [an independent check](../checks/home-check.md).
 
