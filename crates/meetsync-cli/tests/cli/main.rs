@@ -27,6 +27,7 @@ mod inputs;
 mod joining;
 mod keys_at_rest;
 mod labels;
+mod manual;
 mod many_callers;
 mod no_room;
 mod openapi;

@@ -1,7 +1,7 @@
 //! The real schedule in random histories, on a simulated clock.
 //!
 //! A [`story`] says who is there and what happens. The [`world`] plays the transport and the peers. The [`judge`] sees only
-//! the story and the calls, and keeps its own books on the bounds that `docs/cli.md` states.
+//! the story and the calls, and keeps its own books on the bounds that `docs/daemon.md` states.
 
 mod judge;
 mod story;
