@@ -1,6 +1,6 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
-Status: open (wrong yes). One sponsor has over 256 revoked keys in a subtree that is full both on a device and on the only carrier that it meets. The carrier sends only a few of those revocations, and the device refuses the other keys for one period after the allowance is raised. If their enrollments then come from a peer that has not heard, it trusts them. The wait also ends by time if over 64 sponsors have such keys, or if a full disk caused it. After raising an allowance, let the device meet a peer that has the revocations.
+Status: open (wrong yes). **Hundreds of revocations inside a flood.** Each device limits the room that one key and the keys below it may take. Suppose that a flood has used up that room on two devices, and that one sponsor there has over 256 revoked keys. The device that lacks those revocations then gets only some of them. It refuses the other keys for a time, but trusts them afterwards if no peer has brought their revocations. The same can happen with over 64 such sponsors, or after a full disk. After you raise an allowance or free the disk, let the device meet a peer that has the revocations.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

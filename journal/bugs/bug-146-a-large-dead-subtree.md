@@ -1,6 +1,6 @@
 # Bug 146: below a fallen coordinator, some honest revocations never crossed
 
-Status: open (wrong yes). Over 8,192 keys below one revoked admin are revoked themselves, by a thief or as a region is wound up. One of those revocations can then take about 20 meetings to cross. If another admin enrolls that key again meanwhile, devices that lack the revocation trust it. Once the new enrollment reaches a holder of the revocation, gossip heals this, in 5 to 7 hours in the model. To be sure at once, revoke the key again on its new sponsor's device.
+Status: open (wrong yes). **Over 8,192 revoked keys below one revoked admin.** One of those revocations can then take about 20 meetings to reach a device. If another admin enrolls that key again meanwhile, the device trusts it. This ends, and is cured, like any other revoked key that is enrolled again.
 
 **Found by:** an independent check of the fix of bug 13.
 
