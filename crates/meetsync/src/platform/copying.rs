@@ -1,5 +1,5 @@
-//! Copies files. A store shares none with anybody: whoever wrote over its other name, or changed its mode, would do that to
-//! the store.
+//! Copies files. A store shares no file with anybody, since whoever overwrote a shared file under its other name, or
+//! changed its mode, would do that to the store.
 
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
@@ -46,7 +46,8 @@ pub(crate) fn keep_shared(disk: &dyn Disk) -> io::Result<()> {
     disk.create(LINKED_BY_A_LAB).map(drop)
 }
 
-/// Replaces a file that has a second name, as the snapshots of 0.2.0 gave it, by a copy. Nobody may have it open.
+/// Replaces a file that has a second hard link, as the snapshots of release 0.2.0 gave it, by a copy. Nobody may have
+/// the file open.
 pub(crate) fn unshare(disk: &dyn Disk, name: &str, leave_free: u64) -> io::Result<()> {
     let Some(folder) = disk.path() else { return Ok(()) };
     if folder.join(OWN_COPY).try_exists()? {

@@ -1,6 +1,6 @@
-//! The lock on a folder. It belongs to the open handle, which a forked process inherits, so such a process would keep
-//! the folder locked after its parent was killed. Locks that are not inherited need a file, and end whenever any handle
-//! of it is closed; nor would they keep out an earlier release.
+//! The lock on a folder. The lock belongs to the open handle, which a forked process inherits, so such a process would
+//! keep the folder locked after its parent was killed. Locks of the kind that is not inherited are no alternative: they
+//! need a file, end whenever any handle of that file is closed, and would not keep out an earlier release.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::{fs, io, thread};
@@ -13,7 +13,7 @@ static HELD: Mutex<Vec<Weak<FolderLock>>> = Mutex::new(Vec::new());
 const MAX_TRIES: usize = 10_000;
 
 pub(super) struct FolderLock {
-    /// Empty in a forked process that has let go of it.
+    /// Empty in a forked process that has released the lock.
     handle: Mutex<Option<fs::File>>,
     opener: Process,
 }
@@ -46,7 +46,8 @@ impl Drop for FolderLock {
     }
 }
 
-/// It does not wait for good, since the thread that held the list at a fork does not exist in the new process.
+/// The list of held locks. This does not wait for ever, since a thread that held the list at a fork does not exist in
+/// the new process.
 fn held() -> Option<MutexGuard<'static, Vec<Weak<FolderLock>>>> {
     (0..MAX_TRIES).find_map(|_| HELD.try_lock().inspect_err(|_| thread::yield_now()).ok())
 }

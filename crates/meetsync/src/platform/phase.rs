@@ -18,7 +18,7 @@ macro_rules! phase {
 }
 pub(crate) use phase;
 
-/// Whether anybody listens.
+/// Whether anybody listens to these spans.
 pub(crate) fn is_timed() -> bool {
     tracing::span_enabled!(target: "meetsync::phase", tracing::Level::TRACE)
 }

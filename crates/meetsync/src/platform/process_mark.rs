@@ -1,8 +1,9 @@
 //! Lets a killed app go on answering on a system that gives it no shared memory, such as Android.
 //!
-//! A note at rest that no disk lets go must be made void by other means, or the next process would answer as if no news
-//! had come. So each process draws a random **mark**, and has the system keep that for its successor. The mark is part of
-//! the note's stamp, and replacing it voids the note.
+//! An idle device saves its agreements in a file, the note at rest. If no disk lets that note be removed, it must be
+//! made void by other means, or the next process would answer as if no news had come. So each process draws a random
+//! **mark**, and has the system keep that for its successor. The mark is part of the note's stamp, and replacing the
+//! mark voids the note.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use super::{Clock, Entropy, Platform};
 /// A few bytes that the system keeps from one of an app's processes for the next, without the app's disk. On Android
 /// they are the process state summary of the latest exit record.
 pub trait ProcessMemory: Send + Sync {
-    /// What the process directly before this one last wrote. Never an earlier one's: give `None` if in doubt.
+    /// What the process directly before this one last wrote. Never return an earlier process's bytes, and return `None`
+    /// if in doubt.
     fn left(&self) -> Option<Vec<u8>>;
     /// Replaces what this process has written, by 32 bytes. It is called once at the first start, and again only if the
     /// disks fail.
@@ -25,13 +27,13 @@ pub trait ProcessMemory: Send + Sync {
 /// A process's use of its [`ProcessMemory`]. Make one, and [give it](Platform::with_process_mark) to all its devices.
 pub struct ProcessMark {
     memory: Box<dyn ProcessMemory>,
-    /// `None` until a device needs them.
+    /// `None` until a device needs the marks.
     marks: Mutex<Option<Marks>>,
 }
 
 #[derive(Clone, Default)]
 struct Marks {
-    /// `None` if the memory has not taken it.
+    /// This process's mark. `None` if the memory has not taken it.
     own: Option<[u8; 32]>,
     left: Option<Vec<u8>>,
 }
@@ -97,7 +99,7 @@ impl Clock for MarkedClock {
         self.mark.replace(&*self.entropy)
     }
 
-    /// Such a stamp has a mark that no later process finds.
+    /// An expired stamp has a mark that no later process finds, so it never matches.
     fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
         false
     }

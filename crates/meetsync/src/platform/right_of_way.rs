@@ -1,8 +1,9 @@
 //! Gives revocations the processor first: **bulk** work pauses while another thread has a **claim**.
 //!
-//! No thread's priority is lowered. Without privileges that cannot be undone, such a thread starves beside other apps,
-//! and it can be stopped while it holds a lock, the allocator's included. Bulk work pauses only where it holds none, and
-//! for half of its time at most. An app with one thread never pauses. `journal/decisions/right-of-way.md` has the figures.
+//! No thread's priority is lowered, for three reasons. Without privileges that cannot be undone. Such a thread starves
+//! beside other apps. And it can be stopped while it holds a lock, even the allocator's. Bulk work pauses only where it
+//! holds no lock, and for half of its time at most. An app with one thread never pauses.
+//! `journal/decisions/right-of-way.md` has the figures.
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
@@ -27,18 +28,18 @@ pub(crate) struct RightOfWay {
 thread_local! {
     static CLAIMED: RefCell<Option<Arc<RightOfWay>>> = const { RefCell::new(None) };
     static GIVES_WAY_TO: RefCell<Option<Arc<RightOfWay>>> = const { RefCell::new(None) };
-    /// Whether that is set. It is asked at every read, and needs no destructor.
+    /// Whether this thread does bulk work. The flag is read at every read of the store, and needs no destructor.
     static IS_BULK: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Ends a claim. It stays on its thread.
+/// A claim, which ends when this is dropped. It stays on its thread.
 pub(crate) struct Claim {
     is_outermost: bool,
     _on_one_thread: PhantomData<*const ()>,
 }
 
 impl RightOfWay {
-    /// For brief work that a revocation waits for. It must not wait for a link meanwhile.
+    /// Claims the right of way, for brief work that a revocation waits for. That work must not wait for a link.
     pub fn claim(self: &Arc<Self>) -> Claim {
         let is_outermost = !has_claim();
         if is_outermost {
@@ -64,7 +65,7 @@ impl RightOfWay {
 
     fn release(&self) {
         if self.claims.fetch_sub(1, Relaxed) == 1 {
-            // Or a thread that has just seen the claim would miss its end.
+            // Without taking the lock, a thread that has just seen the claim would miss its end.
             drop(self.runs_until.lock());
             self.cleared.notify_all();
         }

@@ -1,4 +1,4 @@
-//! The folder of the second copy and of one file of the home.
+//! The second folder, which holds the second copy and one file of the revocation write-ahead log.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::shared_start::WithSharedStart;
 use super::{Disk, File, Folder, SHARED_START};
 
-/// The one file of a folder that means nothing in another.
+/// The folder stamp, which is the only file of a folder that means nothing in another folder.
 pub(crate) const SEAL: &str = "seal";
 
 /// A [`Folder`] that is made again if it is removed while the device runs. All that it held can be written again, and
@@ -19,7 +19,7 @@ pub(crate) struct SecondFolder {
     folder: Mutex<Arc<Folder>>,
 }
 
-/// Where it is unless the host names a place.
+/// Where the second folder is, unless the app names a place.
 pub(super) fn beside(store: &Path) -> io::Result<PathBuf> {
     // Not the canonical path: if the store is a link to another volume, the copy is better off on this one.
     let mut path = std::path::absolute(store)?.components().collect::<PathBuf>().into_os_string();
@@ -54,7 +54,7 @@ impl SecondFolder {
         self.folder.lock().clone()
     }
 
-    /// If it cannot be made, what is done with it next fails and says why.
+    /// The folder that is at the path now. If it cannot be made again, the next operation on it fails and says why.
     fn current(&self) -> Arc<Folder> {
         let mut folder = self.folder.lock();
         if let Ok(Some(successor)) = folder.successor() {
@@ -69,7 +69,8 @@ impl SecondFolder {
         Some([name, SHARED_START].concat()).filter(|start| self.path.join(start).exists())
     }
 
-    /// For a file that has been replaced. A crash in between leaves one that holds both, and reads as damaged.
+    /// Removes the shared part of a file that has been replaced. A crash in between leaves a file that has both parts,
+    /// and reads as damaged.
     fn drop_shared_start(&self, name: &str) -> io::Result<()> {
         let Some(start) = self.shared_start(name) else { return Ok(()) };
         self.sync_names().and_then(|()| self.remove(&start))

@@ -1,8 +1,8 @@
-//! Where the second copy was at the last start.
+//! Records where the second copy was at the last start.
 //!
-//! Unless it lies beside the store, a **pointer** says where it is. A file, the **bar**, then has the name of the folder
-//! beside the store, so that a release that knows no pointer cannot begin an empty second copy there. Restores leave that
-//! name alone, so the bar repeats the pointer, with a checksum.
+//! Unless the second copy lies beside the store, a **pointer** file says where it is. Another file, the **bar**, then
+//! takes the name that the folder beside the store would have. So a release that knows no pointer cannot begin an empty
+//! second copy there. Restores leave that name alone, so the bar also repeats the pointer, with a checksum.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -22,7 +22,8 @@ pub(crate) struct FormerPlace {
     pub volume: Option<Volume>,
     /// False if the device's folder has been copied or renamed since, perhaps to a machine that never had that folder.
     pub is_expected: bool,
-    /// If so, where it would be had it come along, as in an app's container.
+    /// If the device's folder has been copied or renamed: where this folder would be had it come along, as in an app's
+    /// container.
     pub carried_to: Option<PathBuf>,
 }
 
@@ -50,7 +51,7 @@ pub(crate) struct Pointer {
     pub path: PathBuf,
 }
 
-/// Its end need not exist.
+/// The canonical form of `path`, whose last components need not exist.
 pub(crate) fn resolved(path: &Path) -> PathBuf {
     fs::canonicalize(path).unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
         Some((parent, name)) => resolved(parent).join(name),
@@ -58,12 +59,12 @@ pub(crate) fn resolved(path: &Path) -> PathBuf {
     })
 }
 
-/// Where a volume was mounted that has the second copy, and not the pointer.
+/// The mount point of a volume that has the second copy, but not the pointer.
 #[derive(PartialEq)]
 pub(crate) struct Volume(PathBuf);
 
 impl Volume {
-    /// That of a [marked](Pointer::marked) path.
+    /// The volume that a [marked](Pointer::marked) path names.
     pub fn marked_in(path: &Path) -> Option<Self> {
         let bytes = path.as_os_str().as_bytes();
         let end = bytes.windows(3).position(|it| it == b"/./")?;
@@ -90,7 +91,7 @@ impl Pointer {
         Ok(read_if_there(&self.path)?.map(|bytes| self.parse(&bytes)))
     }
 
-    /// A damaged bar names nothing.
+    /// The folder that the bar names. A damaged bar names nothing.
     pub fn read_bar(&self) -> io::Result<Option<FormerPlace>> {
         let bytes = if self.default.is_dir() { None } else { read_if_there(&self.default)? };
         let parts = bytes.as_deref().and_then(<[u8]>::split_last_chunk);
@@ -109,14 +110,14 @@ impl Pointer {
         (own? != device_of(self.path.parent()?)?).then(|| Volume(top.into()))
     }
 
-    /// The first line is the path under which it was written.
+    /// Parses a pointer. Its first line is the path under which it was written.
     fn parse(&self, bytes: &[u8]) -> FormerPlace {
         let path = |bytes| Path::new(OsStr::from_bytes(bytes));
         let own = bytes.strip_prefix(&*self.text(Path::new("")));
         let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
         let [written_as, rest] = [(); 2].map(|()| path(lines.next().unwrap_or_default()));
         let place = own.map_or(rest, path);
-        // One that lay in the device's folder has come along.
+        // A second folder that lay inside the device's folder has been moved along with it.
         let within =
             written_as.parent().filter(|_| own.is_none()).and_then(|device| place.strip_prefix(device).ok());
         let folder = within.map_or_else(|| place.into(), |within| self.path.with_file_name("").join(within));
@@ -128,7 +129,7 @@ impl Pointer {
         }
     }
 
-    /// The path that lies to this pointer as `place` did to the one that was `written_as`.
+    /// The path that has the same place relative to this pointer as `place` had to the pointer that was `written_as`.
     fn carried_along(&self, written_as: &Path, place: &Path) -> Option<PathBuf> {
         let mut above = written_as.ancestors().zip(self.path.ancestors());
         above.find_map(|(then, now)| Some(resolved(&now.join(place.strip_prefix(then).ok()?))))
@@ -138,7 +139,7 @@ impl Pointer {
         [self.path.as_os_str().as_bytes(), b"\n", place.as_os_str().as_bytes()].concat()
     }
 
-    /// What a person must delete to give up the folders that they name.
+    /// The files that a person must delete to give up the folders that the pointer and the bar name.
     pub fn files(&self) -> String {
         [&self.path, &self.default].iter().filter(|it| it.is_file()).map(|it| it.display()).join(" and ")
     }
@@ -163,7 +164,7 @@ impl Pointer {
             fs::remove_dir(&self.default)?;
         }
         if !self.default.is_file() {
-            // This much needs no room.
+            // Creating an empty file needs no room.
             fs::File::create_new(&self.default)?;
             self.sync_names()?;
         }

@@ -59,7 +59,8 @@ pub(crate) fn beside<T>(may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> 
     let _phase = super::phase::phase!("disk");
     let (threads, jobs) = (if may_spawn { jobs.len() } else { 0 }, Mutex::new(jobs.into_iter()));
     let work_off = || std::iter::from_fn(|| jobs.lock().next()).for_each(|job| job());
-    // On busy cores a new thread starts milliseconds late. Its sync would then miss the flush that the others share.
+    // The threads wait for each other, since on busy cores a new thread starts milliseconds late. Its sync would then
+    // miss the flush that the others share.
     let all_ready = OnceLock::<Barrier>::new();
     let help = || {
         all_ready.wait().wait();

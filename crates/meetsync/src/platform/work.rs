@@ -1,5 +1,6 @@
-//! Counts the work that this thread has asked for, so that tests can check it against the bytes that a peer
-//! sent, and so that long work can be cut into pieces without a clock. A thread that must not wait can bar those reads that would.
+//! Counts the work that this thread has asked for. That lets tests check the work against the bytes that a peer sent,
+//! and lets long work be cut into pieces without a clock. A thread that must not wait can also forbid the reads that
+//! would make it wait.
 
 use std::cell::Cell;
 use std::io;
@@ -65,7 +66,7 @@ pub(crate) fn check_may_read() -> io::Result<()> {
     if READS_LEFT.get().is_none() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-/// It comes before the read, and is no part of it, so that a refusal is never taken for a bad sector.
+/// Call this before a read. It is separate from the read, so that a refusal is never taken for a bad sector.
 pub(crate) fn check_may_read_from(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     check_may_read().or_else(|error| if file.is_cached(buffer, offset) { Ok(()) } else { Err(error) })
 }

@@ -8,14 +8,15 @@ use crate::store::{Position, Record, Result, View};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Circumstances {
     pub is_quiet: bool,
-    /// It is quiet, and [came before any enrollment](View::came_unenrolled) of its key.
+    /// The revocation is quiet, and [came before any enrollment](View::came_unenrolled) of its key.
     pub came_unenrolled: bool,
-    /// Its key is known as a root, an admin or a device. Where nothing says, it is taken to be one.
+    /// The revoked key is known as a root, an admin or a device. If nothing shows its role, it is taken to be one of
+    /// those.
     pub is_of_member: bool,
 }
 
 impl Circumstances {
-    /// `record` is the one that has revoked `key`.
+    /// Reads the circumstances from the store. `record` is the record that has revoked `key`.
     pub(crate) fn in_store(view: &View, key: &Key, record: &Record) -> Result<Self> {
         let is_quiet = view.is_quiet(record)?;
         Ok(Self {
@@ -34,7 +35,8 @@ impl Circumstances {
         }
     }
 
-    /// `None` unless it is quiet. `log_end` is where the durable log ends.
+    /// The origin for the WAL's record of a quiet revocation, and `None` for any other. `log_end` is where the durable
+    /// log ends.
     pub(crate) fn quiet_origin(self, log_end: Position) -> Option<Origin> {
         let origin = if self.came_unenrolled { Origin::QuietAndUnenrolled } else { Origin::Quiet };
         self.is_quiet.then(|| origin(log_end))

@@ -1,11 +1,12 @@
-//! The syncs of a commit, in two **rounds**. Those of a round run side by side.
+//! Orders the syncs of a commit into two **rounds**. The syncs of one round run side by side.
 //!
 //! | the commit has | first round | second round |
 //! | --- | --- | --- |
-//! | no revocation | the log | the head, and the second folder's |
-//! | only new revocations | the log, both files of the home, and the store's seal. They are then in force | the head, the second copy, and the second seal |
-//! | revocations and more | the log, and the store's seal | the head, the second folder's, the second copy, and the second seal |
+//! | no revocation | the log | the log head, in both folders |
+//! | only new revocations | the log, both WAL files, the store's stamp | the log head, the second copy, the second stamp |
+//! | revocations and more | the log, the store's stamp | the log head in both folders, the second copy, the second stamp |
 //!
+//! A commit of only new revocations is in force after the first round. The WAL is the revocation write-ahead log.
 //! `journal/decisions/syncs.md` argues for each sync that is left out, and for the order of the others.
 
 use std::sync::Arc;
@@ -18,11 +19,11 @@ use crate::fact::{Fact, Key, Role};
 use crate::ingest::Ledger;
 use crate::store::{Commit, Result, StoreError, View};
 
-/// For each key that a commit is the first to revoke, the record that the home is to get.
+/// The records for the WAL: one for each key that a commit is the first to revoke.
 pub(crate) type NewRecords = Vec<(HomeRecord, Stake)>;
 
-/// Makes `commit` durable and visible. If it `needs_share`, revocations alone that have no room in the home are
-/// declined. If it fails after the home has taken them, `on_failure` gets them.
+/// Makes `commit` durable and visible. With `needs_share`, a commit of nothing but revocations is declined if they have
+/// no room in the WAL. If the commit fails after the WAL has taken its revocations, `on_failure` gets their records.
 pub(crate) fn write(
     ledger: &Ledger,
     commit: &mut Commit,
@@ -57,7 +58,7 @@ pub(crate) fn write(
             ledger.store().changed();
             follow_home(ledger, commit.view());
             _ = copies < 2 && ledger.write_log_and_second_copy();
-            // Not sooner, or its syncs would hold up the second round.
+            // The WAL is mended only now, since its syncs would otherwise hold up the second round.
             ledger.home.mend_soon();
             ledger.store().notify();
             return Ok(());
@@ -69,7 +70,8 @@ pub(crate) fn write(
     write_log_first(ledger, commit, &before)
 }
 
-/// The second round, for revocations that are in force. What it leaves undone, the home's maintenance does.
+/// Runs the second round, for revocations that are already in force. The WAL's maintenance does whatever this leaves
+/// undone.
 fn follow_home(ledger: &Ledger, view: &View) {
     let mut copying = ledger.try_copying(view);
     let copy = copying.as_mut().map(Copying::job);
@@ -81,14 +83,16 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     let (store, after) = (ledger.store(), Arc::clone(commit.view()));
     let new = new_revocations(before, commit)?;
     let appended = ledger.seals().first_round(store, Vec::new(), || commit.append());
-    // Its checkpoint must not be ahead of the log on disk, so it cannot go in the first round.
+    // The second copy's checkpoint must not be ahead of the log on disk, so the copy cannot be written in the first
+    // round.
     let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying(&after)).flatten();
     let copy = copying.as_mut().map(Copying::job);
     let confirmed = ledger.seals().second_round(Vec::from_iter(copy), || appended?.confirm());
     let is_copied = new.is_empty() || copying.as_ref().is_some_and(Copying::is_copied);
-    // The log has them already, so a key that cannot be looked up must not keep them out of the home.
+    // The log has these revocations already, so a key that cannot be looked up must not keep them out of the WAL.
     let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
-    // Once they are visible, any other caller may list or acknowledge them.
+    // The revocations get their second copy before the commit is visible, since any caller may then list or acknowledge
+    // them.
     let (mut at_home, mut appending) = (None, None);
     if confirmed.is_ok() && !is_copied {
         let new: NewRecords = new.into_iter().map(with_stake).collect();
@@ -117,7 +121,8 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     Ok(())
 }
 
-/// A further revocation of a revoked key goes through the home only if it `needs_share`.
+/// The WAL's records for a commit. A further revocation of a key that is already revoked gets one only with
+/// `needs_share`.
 fn new_records(before: &View, commit: &Commit, needs_share: bool) -> Result<NewRecords> {
     let with_stake = |(key, record)| Stake::of(before, &key).map(|stake| (record, stake));
     let mut new: NewRecords = new_revocations(before, commit)?.into_iter().map(with_stake).try_collect()?;

@@ -1,4 +1,5 @@
-//! Judges the revocations that a commit has failed to take, and sends the valid ones home, each with whom to charge.
+//! Checks the revocations that a commit has failed to take, and puts the valid ones in the revocation write-ahead log
+//! (the WAL). It also decides whose share of the WAL each of them is charged to.
 
 use itertools::Itertools;
 
@@ -11,8 +12,9 @@ use crate::store::{Result, View};
 use crate::trust::validity;
 
 impl Ledger {
-    /// Keeps the valid revocations among verified `facts` that a commit has failed to take, and returns whether all
-    /// the facts are such revocations, and are durable twice. From a peer, those of keys unknown here do not count.
+    /// Keeps in the WAL the valid revocations among verified `facts` that a commit has failed to take. Returns whether
+    /// all the facts are such revocations, and now have two durable copies. A peer's revocations of keys that this
+    /// device does not know are not kept.
     pub(crate) fn keep<'f>(&self, source: FactSource, facts: impl Iterator<Item = &'f Fact>) -> bool {
         self.keep_from(source, STRANGER, facts)
     }
@@ -55,8 +57,8 @@ impl Ledger {
         );
     }
 
-    /// For old revocations that a device under repair has asked the peer with that `chain` for. Their keys are doubted, as
-    /// far as there is [room](Self::room_for_fetched).
+    /// Keeps only the keys' names of old revocations that a device under repair has asked the peer with that `chain`
+    /// for. They count as unstored revocations, as far as there is [room](Self::room_for_fetched).
     pub(crate) fn keep_names_of_fetched(&self, facts: &[Fact], chain: &[Key]) {
         let revocations = facts.iter().filter_map(Fact::revocation).take(self.room_for_fetched(chain));
         let verified = self.verify(&revocations.cloned().collect_vec()).into_iter().flatten().collect_vec();
@@ -65,12 +67,12 @@ impl Ledger {
         self.home.keep_records(self, &[], names.map(|name| (name, stake.clone())).collect());
     }
 
-    /// How many more of those it would keep.
+    /// How many more names of old revocations the WAL would keep from the peer with that `chain`.
     pub(crate) fn room_for_fetched(&self, chain: &[Key]) -> usize {
         self.home.room_for_fetched(&carrier_of(chain))
     }
 
-    /// For revocations whose commit has failed, and whose keys the store may not know.
+    /// Keeps revocations whose commit has failed, and whose keys the store may not know.
     pub(crate) fn keep_as<'f>(
         &self,
         origin: Origin,
@@ -85,13 +87,14 @@ impl Ledger {
         );
     }
 
-    /// For revocations that are to get no room on a disk that is short of it. Their keys are doubted.
+    /// Keeps only the keys' names, for revocations that are to get no room on a nearly full disk. They count as
+    /// unstored.
     pub(crate) fn keep_names_of<'f>(&self, revocations: impl Iterator<Item = &'f Verified>) {
         let names = revocations.filter(|it| self.is_proved(it)).filter_map(|it| revoked_name(it));
         self.home.keep_records(self, &[], names.map(|name| (name, Stake::Unpaid)).collect());
     }
 
-    /// For an announcement or a datagram that the store could not unpack.
+    /// Keeps the bytes of an announcement or a datagram that the store could not unpack.
     pub(crate) fn keep_packed(&self, origin: Origin, bytes: &[u8]) {
         if (1..=MAX_REVOCATION_BYTES).contains(&bytes.len()) {
             self.home.keep_records(

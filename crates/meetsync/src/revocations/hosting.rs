@@ -1,4 +1,5 @@
-//! Joins the home to the ledger: what it is given, and what most callers ask of it.
+//! Joins the revocation write-ahead log (the WAL) to the ledger. It gives the WAL what that needs, and forwards the
+//! commonest calls to it.
 
 use itertools::Itertools;
 
@@ -45,7 +46,8 @@ impl HomeHost for Ledger {
         let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
         let known = some.iter().map(|(fact, record)| (fact.id(), Circumstances::at_home(record.origin)));
         let builder = self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), known)?;
-        // An unjudged record is no copy, since it counts for nothing in a store that has lost the enrollment.
+        // An unjudged record does not count as a copy, since it has no effect in a store that has lost the key's
+        // enrollment.
         if some.iter().any(|(_, record)| record.is_unjudged()) {
             builder.commit_through_home(drop)
         } else {
@@ -92,7 +94,8 @@ impl Ledger {
         self.home.unapplied_revocations(most)
     }
 
-    /// The key to blame if revocations are gone without their names. The device then gives no answer, and is no witness.
+    /// If revocations have been lost without their keys' names, the key that the refusal is to name. The device then
+    /// gives no answer, and is no witness.
     pub(crate) fn alarm(&self) -> Option<Key> {
         self.home.is_alarm().then(|| self.charter.author())
     }
@@ -103,7 +106,8 @@ impl Ledger {
         self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
     }
 
-    /// For a commit of which the home lacks a copy. Returns whether both have it.
+    /// Writes the log and the second copy at once, for a commit that one of the WAL's files lacks. Returns whether both
+    /// now have it.
     pub(crate) fn write_log_and_second_copy(&self) -> bool {
         let write = || {
             let view = self.store().view()?;
@@ -114,7 +118,7 @@ impl Ledger {
         write().unwrap_or(false)
     }
 
-    /// What a caller gets for `cursor`, so that it outlasts a restart.
+    /// Turns `cursor` into the form that a caller gets, which outlasts a restart.
     pub fn lasting_cursor(&self, cursor: u64) -> u64 {
         self.settle_cursors();
         self.store().view().and_then(|view| view.lasting_cursor(cursor)).ok().flatten().unwrap_or(cursor)
@@ -124,7 +128,7 @@ impl Ledger {
     pub fn settle_cursors(&self) {
         let settle = || -> Result<()> {
             let (store, view) = (self.store(), self.store().view()?);
-            // A start keeps whole commits beyond the head, so that need not be written.
+            // A start keeps whole commits beyond the log head, so the head need not be written.
             let has_tail = view.durable_end() < view.end();
             if !has_tail || (store.is_low_on_space() && has_only_orphans(&view)?) {
                 Ok(())

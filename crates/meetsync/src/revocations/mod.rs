@@ -1,13 +1,16 @@
-//! Everything that keeps a revocation when the store cannot: because its disk is full, or it is damaged, lost or put back
-//! from a backup.
+//! Everything that keeps a revocation when the store cannot, because the store's disk is full, or the store is damaged,
+//! lost or restored from a backup. A new revocation passes three places:
 //!
-//! 1. `seals`: renewed first, so that every backup which lacks the revocation can be told to be old.
-//! 2. `home`: a write-ahead file in each of the two folders. The revocation is in force once it is durable there.
-//! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
+//! 1. `seals`: the **folder stamps** are renewed first, so that any backup which lacks the revocation can be recognised
+//!    as old.
+//! 2. `home`: the **revocation write-ahead log** (the **WAL**) is a file in each of the two folders. The revocation is
+//!    in force once it is durable there.
+//! 3. `second_copy`: the **second copy** holds every revocation, outside the store's folder. The WAL is emptied once
+//!    the second copy and the log have its revocations.
 //!
-//! `committing` orders their syncs. `declined` sends home what a commit has not taken, and `hosting` joins the home to the
-//! ledger. `taking_over` sends home those that earlier releases kept elsewhere, and `moving` takes the second copy to
-//! another folder.
+//! `committing` orders the syncs of those files. `declined` puts in the WAL the revocations that a commit has not
+//! taken, and `hosting` joins the WAL to the ledger. `taking_over` puts in the WAL the revocations that earlier
+//! releases kept elsewhere, and `moving` takes the second copy to another folder.
 
 mod circumstances;
 pub(crate) mod committing;

@@ -1,9 +1,11 @@
-//! Opens a device's two folders, and has the second copy follow when the host names another folder for it.
+//! Opens a device's two folders, and moves the second copy when the app names another folder for it.
 //!
-//! A former folder may hold revocations that the store has lost since the last start. Each proves itself, so all copies are
-//! united, and only then does the [`Pointer`] move. A start that fails or is killed before that does it all again.
+//! A former folder may hold revocations that the store has lost since the last start. Each revocation proves itself, so
+//! all copies are merged, and only then is the [`Pointer`] changed. A start that fails or is killed before that does it
+//! all again.
 //!
-//! A former folder that is missing, cannot be read or cannot be retired stops the start, until a person abandons it.
+//! A former folder that is missing, cannot be read or cannot be marked as out of use stops the start, until a person
+//! abandons that folder.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -21,9 +23,9 @@ use crate::platform::{
 };
 use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
 
-/// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
+/// How the names of the files with revocations begin. The app may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
-/// The device's other files there, in any release.
+/// The device's other files in the second folder, in any release.
 const WITHOUT_REVOCATIONS: [&str; 10] = [
     SEAL,
     MOVING,
@@ -38,12 +40,12 @@ const WITHOUT_REVOCATIONS: [&str; 10] = [
 ];
 const ACKNOWLEDGEMENT: &str = "acknowledged";
 const MOVING: &str = "moving";
-/// The path under which a folder was last in use. It shows that the host has moved the folder itself. The paths from which
-/// it was moved before follow, each after a zero byte.
+/// A file with the path under which its folder was last in use. It shows that the app has moved the folder itself. The
+/// paths from which the folder was moved before follow, each after a zero byte.
 const LAST_PATH: &str = "last-path";
 const MEND: &str = "Mend that, or put never_restored back if you have changed it";
 
-/// What a move does if a former folder is missing, cannot be read or cannot be retired.
+/// What a move does if a former folder is missing, cannot be read or cannot be marked as out of use.
 #[derive(Clone, Copy, PartialEq)]
 enum IfAmiss {
     Refuse,
@@ -61,9 +63,10 @@ impl Platform {
         Ok(Self { second_disk: Some(second), ..Self::on(disk) })
     }
 
-    /// The same, with the second disk in a folder of its own that [is never restored](Self::is_never_restored). A file
-    /// beside `folder`, with `.revocations-at` added to its name, says where that is. So the second copy follows if a later
-    /// start names another folder, or none. If it cannot follow, that start fails.
+    /// As [`Self::system`], but with the second disk in a folder of its own that
+    /// [is never restored](Self::is_never_restored). A file beside `folder`, with `.revocations-at` added to its name,
+    /// says where that folder is. So the second copy is moved along if a later start names another folder, or none. If
+    /// the copy cannot be moved, that start fails.
     pub fn with_never_restored(folder: &Path, never_restored: &Path) -> io::Result<Self> {
         let disk = Arc::new(Folder::lock(folder)?);
         let second = follow(&*disk, &Pointer::of(folder)?, never_restored, IfAmiss::Refuse, |place| {
@@ -72,11 +75,12 @@ impl Platform {
         Ok(Self { second_disk: Some(second), is_never_restored: true, ..Self::on(disk) })
     }
 
-    /// Takes a person's word that the second copy's former folder is gone for good, which ends a [`FormerFolderError`].
-    /// It moves all that can be read to `never_restored`, or else beside the store, and deletes nothing there.
+    /// Gives up the second copy's former folder, which ends a [`FormerFolderError`]. Call it only once a person has
+    /// confirmed that the folder is gone for good. It copies all that can be read to `never_restored`, or else beside
+    /// the store, and deletes nothing in the former folder.
     ///
-    /// **Revocations that only that folder has are forgotten.** Never open the device with it again: it would vouch for an
-    /// image of the store from before the move.
+    /// **Revocations that only the former folder has are forgotten.** Never open the device with that folder again,
+    /// since it would vouch for an image of the store from before the move.
     pub fn abandon_former_folder(folder: &Path, never_restored: Option<&Path>) -> io::Result<()> {
         let (disk, pointer) = (Folder::lock(folder)?, Pointer::of(folder)?);
         let lock = |place: &Path| match never_restored {
@@ -86,9 +90,9 @@ impl Platform {
         follow(&disk, &pointer, never_restored.unwrap_or(&pointer.default), IfAmiss::Abandon, lock).map(drop)
     }
 
-    /// The `never_restored` with which the store in `folder` was last opened. It is for a host that cannot read its own
-    /// settings, and so must not move the second copy. There is none if the copy has gone from there, since an empty one
-    /// would be begun in its place.
+    /// The `never_restored` with which the store in `folder` was last opened. It is for an app that cannot read its own
+    /// settings, and so must not move the second copy. It is `None` if the copy has gone from that folder, since an
+    /// empty copy would be begun in its place.
     pub fn last_never_restored(folder: &Path) -> io::Result<Option<PathBuf>> {
         let pointer = Pointer::of(folder)?;
         let mut named = pointer.read_bar()?.into_iter().chain(pointer.read()?);
@@ -124,20 +128,22 @@ fn follow(
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
     let (barred, pointed) = (pointer.read_bar()?, pointer.read()?);
-    // A device's folder that is restored from nothing has only the pointer.
+    // A device's folder that is restored into an empty place has only the pointer, and no bar.
     let mounted =
         barred.as_ref().or(pointed.as_ref()).map_or(Ok(()), |it| require_volume(it, pointer, place));
     if if_amiss == IfAmiss::Refuse {
         mounted?;
     }
-    // Either may be the later one: a restore puts the pointer back, and release 0.2.0 moves nothing else.
+    // Either the bar or the pointer may be the later one. A restore brings back an old pointer, and release 0.2.0
+    // changes only the pointer.
     let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
         let mut has_taken = false;
         for former in barred.iter().chain(&pointed).dedup().filter(|former| former.folder != place) {
-            // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
+            // A copy in the new folder may be left from an earlier time there. But the pointer alone may be old or
+            // damaged.
             let has_come_here = || match &paths_to_match(place, former)?[..] {
                 _ if barred.as_ref().is_some_and(|bar| bar != former) => Ok(true),
-                // Release 0.2.0 leaves none, and writes only the pointer.
+                // Release 0.2.0 records no earlier paths, and writes only the pointer.
                 [] if former.is_expected
                     && barred.is_some()
                     && pointed.as_ref().is_none_or(|it| it.folder != place) =>
@@ -151,7 +157,7 @@ fn follow(
             };
             has_taken |= match take_named(store, former, has_come_here, pointer, second, place) {
                 Err(error) if if_amiss == IfAmiss::Abandon && FormerFolderError::is_cause_of(&error) => {
-                    // The copy here may lack revocations, so its seal must not speak for a store that is lost.
+                    // The copy here may lack revocations, so its stamp must not vouch for it in place of a lost store.
                     remove_if_there(&**second, SEAL).map_err(io::Error::other)?;
                     second.sync_names().map(|()| true)
                 }
@@ -169,7 +175,7 @@ fn follow(
     let noted = if place == default {
         if pointed.is_some() { pointer.remove() } else { Ok(()) }
     } else {
-        // A release that knows no pointer may have used it, whatever the pointer says.
+        // A release that knows no pointer may have used the default folder, whatever the pointer says.
         let has_moved = pointed.as_ref().is_none_or(|former| former.folder != place);
         let take_default = || take_files(store, &default, &files_in(&default)?, has_moved, &second, &place);
         has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))? && has_moved;
@@ -182,17 +188,17 @@ fn follow(
     };
     if let Err(error) = noted {
         let why = format!("could not note in {} where the second copy is: {error}", pointer.path.display());
-        // A later start would take the copy that is left behind for the latest.
+        // A later start would take the copy that was left behind for the latest one.
         if has_taken {
             return Err(io::Error::other(format!("{why}. {MEND}")));
         }
         tracing::warn!("{why}");
     } else if place != default {
-        // All has arrived, so this may be left to a later start.
+        // All revocations have arrived, so this tidying may be left to a later start.
         let tidy = || -> Result<()> {
             let (marked, mut paths) = (pointer.marked(&place), paths_of(&place).unwrap_or_default());
             if paths.first().is_none_or(|last| last.as_os_str() != marked.as_os_str()) {
-                // If it is a copy, the original may go on under those paths.
+                // If this folder is a copy, the original may still be in use under those paths.
                 if !paths.first().is_some_and(|last| files_in(last).is_ok_and(|names| names.is_empty())) {
                     paths.clear();
                 }
@@ -215,7 +221,8 @@ fn follow(
     Ok(second)
 }
 
-/// A copy that is begun under the mount point of a missing volume would be hidden when that is back.
+/// Fails if the former folder's volume is not mounted. A copy that was begun under its mount point would be hidden once
+/// the volume is back.
 fn require_volume(former: &FormerPlace, pointer: &Pointer, place: &Path) -> io::Result<()> {
     let FormerPlace { folder, volume, .. } = former;
     let has_left_it = |last: PathBuf| {
@@ -233,7 +240,8 @@ fn is_behind_bar(pointer: &Pointer, place: &Path) -> bool {
     pointer.default.is_file() && place.ancestors().any(|it| resolved(it) == pointer.default)
 }
 
-/// Lifts the bar, if `place` needs its name, but not before a folder with all the revocations is ready to take that name.
+/// Removes the bar, if `place` needs the bar's name. It does so only once a folder with all the revocations is ready to
+/// take that name.
 fn make_way(
     pointer: &Pointer,
     place: &Path,
@@ -244,7 +252,7 @@ fn make_way(
         fill(&(Arc::new(Folder::lock(&returning)?) as _), &returning)?;
         fs::remove_file(default)?;
     }
-    // A kill may have come in between, or a person may have deleted the bar.
+    // A kill may have come between the removal and the renaming, or a person may have deleted the bar.
     if returning.try_exists()? && !default.try_exists()? {
         fs::rename(returning, default)?;
         pointer.sync_names()?;
@@ -252,7 +260,8 @@ fn make_way(
     Ok(())
 }
 
-/// It says how to do without `former` only if that cannot be read, and never has a copy deleted.
+/// The error for a failed move. It says how to do without `former` only if that cannot be read, and never advises
+/// deleting a copy.
 fn refusal(former: &Path, place: &Path, pointer: &Pointer, error: &dyn std::fmt::Display) -> io::Error {
     let Some((path, error)) = unreadable(former) else {
         let (from, to) = (former.display(), place.display());
@@ -316,8 +325,9 @@ fn take_named(
     Ok(has_taken)
 }
 
-/// A restore brings back the setting that names `former`, whose seal would then vouch that nothing has been forgotten.
-/// Its earlier paths go too, since a later folder may get one of them.
+/// Marks `former` as out of use, by emptying its stamp. A restore brings back the setting that names that folder, and
+/// its stamp would then vouch that nothing has been forgotten. The folder's earlier paths are removed too, since a
+/// later folder may get one of them.
 fn retire(former: &Path) -> io::Result<()> {
     let cut = |name: &str, len: u64| {
         let file = fs::File::options().write(true).open(former.join(name))?;
@@ -350,7 +360,8 @@ fn not_there(former: &Path, pointer: &Pointer) -> io::Error {
     ))
 }
 
-/// Those under which `former` may name `folder`. Only a backup from before the device was moved names an earlier one.
+/// The paths under which `former` may name `folder`. Only a backup from before the device was moved names an earlier
+/// path.
 fn paths_to_match(folder: &Path, former: &FormerPlace) -> io::Result<Vec<PathBuf>> {
     let mut paths = paths_of(folder)?;
     if former.is_expected {
@@ -359,7 +370,7 @@ fn paths_to_match(folder: &Path, former: &FormerPlace) -> io::Result<Vec<PathBuf
     Ok(paths)
 }
 
-/// The latest first.
+/// The paths that `folder` has had, the latest first.
 fn paths_of(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read(folder.join(LAST_PATH)) {
         Err(error) if is_absence(&error) => Ok(Vec::new()),
@@ -367,7 +378,7 @@ fn paths_of(folder: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
-/// Those with revocations. A folder that is not there has none.
+/// The names of the files with revocations in `folder`. A folder that is not there has none.
 fn files_in(folder: &Path) -> io::Result<Vec<String>> {
     let mut names = list(folder)?;
     names.retain(|name| has_revocations(name) && !name.ends_with(".new"));
@@ -387,9 +398,10 @@ fn list(folder: &Path) -> io::Result<Vec<String>> {
     }
 }
 
-/// It neither locks nor changes `former`, which may have been given to another device since. Returns whether that had any.
+/// Copies the files `names` from `former` to the second disk, and returns whether there were any. It neither locks nor
+/// changes `former`, which may have been given to another device since.
 ///
-/// A file that fails does not hold back the others, since the host may then give up the folder.
+/// A file that fails does not hold back the others, since the app may then give up the folder.
 fn take_files(
     store: &dyn Disk,
     former: &Path,
@@ -400,7 +412,8 @@ fn take_files(
 ) -> Result<bool> {
     let is_latest = has_moved && !names.is_empty() && !is_retired(former);
     if is_latest && is_retired(place) {
-        // They went along when the copy left this folder, and may speak of a store that has been replaced since.
+        // These files were taken along when the copy left this folder, and may describe a store that has been replaced
+        // since.
         let mut outdated = second.list()?;
         outdated.retain(|name| name == ACKNOWLEDGEMENT || tells_of_missed_facts(name));
         outdated.iter().try_for_each(|name| remove_if_there(&**second, name))?;
@@ -413,7 +426,7 @@ fn take_files(
         Ok(second.rename(MOVING, name)?)
     };
     let take = |name: &String| -> Result<()> {
-        // One from an earlier stay must not vouch for these files.
+        // A stamp from an earlier time in this folder must not vouch for these files.
         if has_moved || !present.contains(name) {
             remove_if_there(&**second, SEAL)?;
         }
@@ -428,7 +441,7 @@ fn take_files(
     failures.into_iter().next().map_or(Ok(()), Err)?;
     let others = if is_latest { list(former)? } else { Vec::new() };
     for name in others.iter().filter(|name| tells_of_missed_facts(name) && !present.contains(name)) {
-        // The store has them too, unless it has just been wiped or restored.
+        // The store has these files too, unless it has just been wiped or restored.
         let copied = copy(name).and_then(|()| Ok(second.sync_names()?));
         copied.unwrap_or_else(
             |error| tracing::warn!(%error, name, "could not move a file of the second folder"),
@@ -457,7 +470,7 @@ fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<(
     }
 }
 
-/// Leaves only the host's files.
+/// Removes the device's files from `folder`, and leaves the app's own.
 fn empty(folder: &Path) -> io::Result<()> {
     let is_own = |name: &&String| {
         has_revocations(name)

@@ -1,7 +1,7 @@
-//! Gives the home the revocations that waited outside the store of an earlier release. `store/upgrade/` reads them.
+//! Gives the WAL the revocations that an earlier release kept waiting outside its store. `store/upgrade/` reads them.
 //!
-//! Their files stay until all that they hold is durable elsewhere, and every start reads them again until then. So a
-//! crash or a full disk only puts that off.
+//! The old files stay until all that they hold is durable elsewhere, and every start reads them again until then. So a
+//! crash or a full disk only delays the work.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,16 +13,17 @@ use crate::ingest::Ledger;
 use crate::store::upgrade::{OldFiles, OldLoss, Waiter, Waiting};
 use crate::store::{Position, Result, StoreError};
 
-/// Nothing announces that a disk has room again.
+/// How soon a failed attempt is repeated. Nothing announces that a disk has room again, so maintenance has to poll.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// The home is emptied between two of them.
+/// The WAL is emptied between two batches.
 const RECORDS_PER_BATCH: usize = 256;
 
 pub(crate) struct Migration {
     files: OldFiles,
-    /// Answers must wait: the spare may have revocations that the home has not been given.
+    /// Answers must wait, because the earlier release's `spare-` files may have revocations that the WAL has not been
+    /// given.
     is_unread: AtomicBool,
-    /// The uptime from which the next attempt is due, if any is. Held during one.
+    /// The uptime from which the next attempt is due, if any is. The lock is held during an attempt.
     due_at: Mutex<Option<Duration>>,
 }
 
@@ -48,7 +49,8 @@ impl Ledger {
         *self.migration.due_at.try_lock()?
     }
 
-    /// Returns whether that has ended the migration. A failure is tried again after a while.
+    /// Makes an attempt if one is due, and returns whether that has ended the migration. A failed attempt is repeated
+    /// after a while.
     pub(crate) fn migrate(&self) -> bool {
         let now = self.options.clock.uptime();
         let due_at = self.migration.due_at.try_lock();
@@ -67,7 +69,7 @@ impl Ledger {
         let quiet = Vec::from_iter(quiet.iter().map(|fact| HomeRecord::of(Origin::Quiet(0), fact)));
         let take_spares = || {
             let Waiting { revocations, names, loss: OldLoss { is_new, is_alarm, is_uncopied } } = &spares;
-            // Otherwise each attempt would undo the catching up.
+            // A loss counts as new only the first time. Otherwise each attempt would undo the device's catching up.
             let is_new = *is_new && is_unread.load(Ordering::Acquire);
             let loss = Loss { is_new, is_alarm: *is_alarm, is_uncopied: *is_uncopied };
             self.home.take_over(self, revocations.iter().map(record_of).collect(), names, loss)
@@ -79,7 +81,7 @@ impl Ledger {
                 .fold(Ok(()), Result::and)
         };
         let is_empty = spares == Waiting::default();
-        // On a full disk, all else needs their room.
+        // Empty files are removed at once, since on a full disk all else needs their room.
         let taken = if is_empty { files.remove_spares() } else { take_spares() }.and(take_quiet());
         is_unread.store(false, Ordering::Release);
         if taken.is_err() {
@@ -89,7 +91,7 @@ impl Ledger {
         if !has_read_all {
             return Err(std::io::Error::other("the file `shelf` or `unpaid` cannot be read").into());
         }
-        // An earlier release that can still open the store needs them.
+        // An earlier release that can still open the store needs the old files.
         if self.store().has_claimed_format() { files.remove_all() } else { Err(StoreError::Full) }
     }
 }
@@ -98,7 +100,7 @@ fn record_of(waiter: &Waiter) -> HomeRecord {
     match waiter {
         Waiter::Declined(fact) => HomeRecord::of(Origin::Judged(0), fact),
         Waiter::Unjudged(fact) => HomeRecord::of(Origin::Unjudged, fact),
-        // A store without it has lost its past.
+        // With this position, a store that lacks the revocation counts as having lost its past.
         Waiter::Uncopied(fact) => HomeRecord::of(Origin::Judged(Position::MAX), fact),
         Waiter::FromOperator(fact) => HomeRecord::of(Origin::Operator, fact),
         Waiter::Announced(bytes) => HomeRecord { origin: Origin::Announcement, bytes: bytes[..].into() },

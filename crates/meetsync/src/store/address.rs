@@ -1,12 +1,12 @@
 //! The items that two devices reconcile, and the order in which they are sorted.
 //!
-//! An **item** is a live fact, or a **mark**, which says that the key of a live enrollment is revoked. A mark
-//! is sorted beside that enrollment, under the sponsor, whoever signed the revocation. So it lies outside the
-//! revoked key's subtree, and two devices that hold different revocations of one key have the same mark. A
-//! revocation is not an item itself: it is sent when the peer lacks the mark.
+//! An **item** is a live fact, or a **revocation marker**, which says that the key of a live enrollment is revoked. A
+//! marker is sorted beside that enrollment, under the sponsor, whoever signed the revocation. So the marker lies
+//! outside the revoked key's subtree, and two devices that hold different revocations of one key have the same marker.
+//! A revocation is not an item itself: it is sent when the peer lacks the marker.
 //!
-//! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier
-//! every subtree is therefore one range of addresses, the same on every device.
+//! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier every subtree
+//! is therefore one range of addresses, the same on every device.
 
 use std::ops::Range;
 
@@ -27,7 +27,7 @@ pub(super) const SLOT_BYTES: usize = 4;
 /// The first byte of an address, most important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
-    /// The marks of roots, admins and devices.
+    /// The markers of roots, admins and devices.
     RevokedMembers,
     /// The enrollments of admins and devices.
     Members,
@@ -120,7 +120,7 @@ pub fn below(subtree: &Subtree) -> [Span; 4] {
     Tier::ALL.map(|tier| tier.subtree(subtree))
 }
 
-/// The spans that would hold the marks of a subtree's own key, under its sponsor.
+/// The spans that would hold the markers of a subtree's own key, under its sponsor.
 pub fn marks_of(subtree: &Subtree) -> Vec<Span> {
     let Some(key) = subtree.last() else { return Vec::new() };
     let sponsor = subtree.up_to(subtree.len() - 1);
@@ -132,7 +132,7 @@ pub fn everything() -> Span {
     Tier::RevokedMembers.span().start..Tier::Rest.span().end
 }
 
-/// The enrollments of admins and devices, and their marks. Every device keeps those.
+/// The enrollments of admins and devices, and their markers. Every device keeps those.
 pub(crate) fn members() -> Span {
     Tier::RevokedMembers.span().start..Tier::Members.span().end
 }
@@ -147,7 +147,8 @@ pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
 }
 
-/// Those that it signed for `scope` and the teams below it, and for the names that go on with a hyphen.
+/// The rosters that the last key of `signer` signed for `scope` and the teams below it. The span also covers teams
+/// whose names continue `scope` with a hyphen.
 pub(crate) fn rosters_within(signer: &Subtree, scope: &Scope) -> Span {
     let start = [&Tier::Rest.class(signer, Class::Roster), scope.as_str().as_bytes()].concat();
     start.clone()..successor(&[&start[..], b"/"].concat())
@@ -158,7 +159,7 @@ pub(crate) fn all_rosters(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Roster))
 }
 
-/// All the rosters that it signed for the same team as the one at `address`.
+/// All the rosters that the last key of `signer` signed for the same team as the roster at `address`.
 pub(crate) fn rosters_beside(signer: &Subtree, address: &[u8]) -> Span {
     let class = Tier::Rest.class(signer, Class::Roster);
     let team = address.iter().skip(class.len()).take_while(|byte| **byte != 0);
@@ -170,7 +171,7 @@ pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))
 }
 
-/// The same span in another tier. Each tier of marks comes just before the tier of its enrollments.
+/// The same span in another tier. Each tier of markers comes just before the tier of its enrollments.
 pub fn shifted(span: &Span, tiers: i8) -> Span {
     let shift = |bound: &[u8]| {
         let tier = bound.first().map(|tier| tier.wrapping_add_signed(tiers));
@@ -217,7 +218,7 @@ pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
     Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_marks())
 }
 
-/// For the address of a mark, the first bytes of its key.
+/// For the address of a marker, the first bytes of its key.
 pub(super) fn marked_at(address: &[u8]) -> &[u8] {
     let id_starts = address.len().saturating_sub(size_of::<FactId>());
     &address[id_starts.saturating_sub(SLOT_BYTES)..id_starts]
@@ -252,7 +253,7 @@ pub fn is_own(span: &Span) -> bool {
     own.start <= span.start && span.end <= own.end
 }
 
-/// The id of the mark that `key`, enrolled in `role` by the last key of `sponsor`, is revoked.
+/// The id of the marker which says that `key` is revoked, where the last key of `sponsor` has enrolled it in `role`.
 pub fn mark_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
     let mut hasher = blake3::Hasher::new_keyed(b"meetsync 2: a key is revoked....");
     hasher.update(&[role as u8]);

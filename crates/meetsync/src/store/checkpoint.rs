@@ -2,8 +2,8 @@
 
 use super::{Position, Result, Store, StoreId, View};
 
-/// Identifies a store since its last repair or compaction. While it stays the same, the store has only gained
-/// facts, unless its files were put back to an old copy.
+/// Identifies a store since its last repair or compaction. While the lineage stays the same, the store has only gained
+/// facts, unless its files were restored from an old copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Lineage {
     pub(crate) store: StoreId,
@@ -16,12 +16,12 @@ impl std::fmt::Display for Lineage {
     }
 }
 
-/// A moment at which the store held all that is in the copy.
+/// A moment at which the store held all that is in the second copy.
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
     pub(crate) lineage: Lineage,
-    /// The log's last extent in the low half, and the earlier ones in the high half, since two histories may differ
-    /// only there. Earlier releases left the high half zero.
+    /// The checksum of the log's last extent in the low half, and of the earlier extents in the high half, since two
+    /// histories may differ only in those. Earlier releases left the high half zero.
     pub(crate) log_checksum: u64,
     /// Where the log ended.
     pub end: Position,

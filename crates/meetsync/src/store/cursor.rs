@@ -1,10 +1,10 @@
-//! A **cursor**: a position in the log as callers get it, with a check of the history that led there.
+//! A **cursor**: a position in the log as callers get it, with a checksum of the history that led there.
 //!
 //! Facts come in few sizes, so after a wipe or a restore a record often ends at the same position again. And a repair
-//! can bring facts into force that lie before it. Either would make a caller skip facts.
+//! can bring facts into force that lie before a position. Without the checksum, either would make a caller skip facts.
 //!
-//! A start makes the log's tail afresh, with other nonces and positions. So a caller's cursor into the tail counts the records
-//! since the durable end, and its check covers their facts.
+//! A start builds the log's tail afresh, with other nonces and positions. So a caller's cursor into the tail counts the
+//! records since the durable end instead, and its checksum covers their facts.
 
 use super::error::Result;
 use super::log::Position;
@@ -12,7 +12,8 @@ use super::view::View;
 
 /// The position is in the bits above these, so that cursors rise with the log, and stay below 2^63.
 const CHECK_BITS: u32 = 24;
-/// Each record has a signature, so no other ends within this many bytes of its start.
+/// The most records that a cursor into the tail can count. Each record has a signature, so no other record ends within
+/// this many bytes of its start.
 const MOST_COUNTED: u64 = 64;
 
 impl View {
@@ -38,7 +39,7 @@ impl View {
         Ok(self.cursors_counted_from(start)?.into_iter().find(|(_, end)| *end == at).map(|(it, _)| it))
     }
 
-    /// `None` if this log did not give that cursor.
+    /// The position that `cursor` stands for. `None` if this log did not give that cursor.
     pub fn position_of(&self, cursor: u64) -> Result<Option<Position>> {
         let at = cursor >> CHECK_BITS;
         let is_known = at <= self.end
@@ -47,7 +48,7 @@ impl View {
         Ok(is_known.then_some(at))
     }
 
-    /// The same for a caller's cursor, which may be a counting one.
+    /// As [`Self::position_of`], for a caller's cursor, which may have the counting form.
     pub fn position_of_lasting(&self, cursor: u64) -> Result<Option<Position>> {
         let (at, mut found) = (cursor >> CHECK_BITS, self.position_of(cursor)?);
         let mut starts = at.saturating_sub(MOST_COUNTED)..at;

@@ -3,10 +3,11 @@ use std::io::{self, ErrorKind};
 #[derive(Debug, thiserror::Error)]
 #[allow(unnameable_types, reason = "only its conversion into `Error` is public")]
 pub enum StoreError {
-    /// Something that was written came back changed. A read that fails says nothing of that: it is [`Self::Io`].
+    /// Something that was written came back changed. A read that merely fails is not damage, but [`Self::Io`].
     #[error("the store is damaged: {0}")]
     Damaged(String),
-    /// A compaction or a repair has moved the records. It cuts a meeting. Other work is dropped, or begun again.
+    /// A compaction or a repair has moved the records. This error cuts a meeting. Other work is dropped, or begun
+    /// again.
     #[error("{}", Self::REWRITTEN)]
     Rewritten,
     #[error("the disk is full")]
@@ -29,7 +30,7 @@ impl StoreError {
     pub(crate) const REWRITTEN: &str = "the store was rewritten during the meeting; meet it again";
 }
 
-/// For each caller of a group commit.
+/// Each caller of a group commit gets its own copy of the error.
 impl Clone for StoreError {
     fn clone(&self) -> Self {
         match self {

@@ -1,8 +1,10 @@
-//! **Group commit**: transactions are staged one at a time, and those that end while the disk is busy share its next syncs.
+//! **Group commit**: transactions are staged one at a time, and those that end while the disk is busy share its next
+//! syncs.
 //!
-//! A transaction that has ended joins a **group**, and gives up the commit lock. The next begins on that group's view, which
-//! no reader sees yet. Groups are written in order, each by the first of its callers to find the way free, so no thread
-//! is kept for it. If one fails, so do all that were built on it. `journal/decisions/syncs.md` has the reasons.
+//! A transaction that has ended joins a **group**, and gives up the commit lock. The next transaction begins on that
+//! group's view, which no reader sees yet. Groups are written in order, each by the first of its callers to find the
+//! disk free, so writing needs no thread of its own. If a group fails, so do all that were built on it.
+//! `journal/decisions/syncs.md` has the reasons.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -20,7 +22,8 @@ use crate::fact::Fact;
 use crate::platform::phase::{is_timed, phase};
 use crate::platform::right_of_way::{self, RightOfWay};
 
-/// Most holders are done sooner, and going ahead of one costs a round of syncs.
+/// How long a revocation waits for the commit lock before it goes ahead without it. Most holders are done sooner, and
+/// going ahead costs a round of syncs.
 const HELD_UP_AFTER: Duration = Duration::from_millis(1);
 
 pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
@@ -33,11 +36,11 @@ pub(super) struct Commits {
     lock: Mutex<()>,
     does_holder_give_way: AtomicBool,
     waiting: AtomicUsize,
-    /// Those of them that have a claim to the right of way.
+    /// How many of the waiting commits have a claim to the right of way.
     waiting_with_claim: AtomicUsize,
     claims_served: AtomicUsize,
     right_of_way: Arc<RightOfWay>,
-    /// Those that are not visible yet, oldest first.
+    /// The groups that are not visible yet, oldest first.
     groups: Mutex<VecDeque<Group>>,
     changed: Condvar,
 }
@@ -50,7 +53,7 @@ struct Group {
 
 /// What one transaction adds to the log, or several in a row.
 pub(super) struct Changes {
-    /// It has their records among its staged ones.
+    /// The view after these changes. Their records are among its staged ones.
     pub view: Arc<View>,
     pub start: Position,
     pub bytes: Vec<u8>,
@@ -67,8 +70,8 @@ pub(super) struct Base {
 }
 
 impl Commits {
-    /// A caller that `gives_way` ends its transaction soon after another begins to wait. One with the right of way calls
-    /// `when_held_up` if it has to wait for any other kind of holder.
+    /// Takes the commit lock. A caller that `gives_way` ends its transaction soon after another begins to wait. For a
+    /// caller with the right of way, `when_held_up` is called if it has to wait for a holder that does not give way.
     pub fn lock(&self, gives_way: bool, when_held_up: impl FnOnce()) -> CommitLock<'_> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
         let lock = self.lock_after_revocations(gives_way, when_held_up);
@@ -76,7 +79,8 @@ impl Commits {
         lock
     }
 
-    /// Lets as many revocations go first as wait when its turn comes, and no more, so that a stream keeps nobody out.
+    /// Takes the lock, after letting the revocations go first that are waiting when its turn comes. It lets no later
+    /// ones pass, so that a stream of revocations keeps nobody out.
     fn lock_after_revocations(&self, gives_way: bool, when_held_up: impl FnOnce()) -> CommitLock<'_> {
         let claims = usize::from(right_of_way::has_claim());
         self.waiting_with_claim.fetch_add(claims, Ordering::Relaxed);
@@ -144,7 +148,8 @@ impl Commits {
     pub fn add(&self, changes: Changes, base: Option<&Outcome>) -> Result<Outcome> {
         let mut groups = self.groups.lock();
         base.and_then(|base| base.get()).cloned().transpose()?;
-        // Revocations alone are in force a round sooner, so nothing else joins them.
+        // A group of nothing but revocations is in force one round of syncs sooner, so no other facts join such a
+        // group.
         let may_join = |last: &&mut Group| {
             !last.is_being_written && (changes.has_only_revocations || !last.changes.has_only_revocations)
         };
@@ -170,7 +175,7 @@ impl Store {
         &self.commits.right_of_way
     }
 
-    /// How many wait for the commit lock.
+    /// How many commits wait for the commit lock.
     #[cfg(feature = "internals")]
     pub fn waiting_commits(&self) -> usize {
         self.commits.waiting.load(Ordering::Relaxed)
@@ -211,7 +216,7 @@ pub struct Commit<'a> {
     view: Arc<View>,
     start: Position,
     bytes: Vec<u8>,
-    /// Held by a transaction that shares its fate with no other.
+    /// The commit lock, which a transaction keeps if it shares its commit with no other.
     lock: Option<CommitLock<'a>>,
     outcome: Outcome,
     result: Option<Result<()>>,
@@ -225,7 +230,7 @@ pub struct Appended<'c> {
 }
 
 impl Commit<'_> {
-    /// The store as it will be.
+    /// The store as it will be after this commit.
     pub fn view(&self) -> &Arc<View> {
         &self.view
     }
@@ -248,7 +253,8 @@ impl Commit<'_> {
         Ok(Appended { commit: self, appender, written })
     }
 
-    /// The same, for revocations that the home takes too. It neither waits for the log nor uses the disk's reserve.
+    /// As [`Self::append`], for revocations that the WAL takes too. It neither waits for the log nor uses the disk's
+    /// reserve.
     pub fn try_append(&self) -> Option<Appended<'_>> {
         let free = self
             .store
@@ -260,7 +266,7 @@ impl Commit<'_> {
         Some(Appended { commit: self, appender, written })
     }
 
-    /// Makes it visible, once it is durable. The caller then calls [`Store::changed`].
+    /// Makes the commit visible, once it is durable. The caller then calls [`Store::changed`].
     pub fn publish(&mut self) {
         let (commits, mut view) = (&self.store.commits, View::clone(&self.view));
         let staged = std::mem::take(&mut view.staged).into_iter().map(|staged| staged.record);
@@ -278,7 +284,7 @@ impl Commit<'_> {
         self.lock.take().into_iter().for_each(MutexGuard::unlock_fair);
     }
 
-    /// All the steps, if the home has so many `copies` of all its facts.
+    /// Takes all the remaining steps, given that the WAL has that many `copies` of all the commit's facts.
     pub fn finish_with(&mut self, copies: usize) -> Result<()> {
         self.log_with(copies, None)?;
         self.publish();
@@ -286,7 +292,8 @@ impl Commit<'_> {
         Ok(())
     }
 
-    /// Does what is left for the log. With two `copies` in the home all writes wait, and with one they may.
+    /// Does what is left for the log. With two `copies` in the WAL, all writes to the log are put off. With one, they
+    /// may be.
     pub fn log_with(&self, copies: usize, appended: Option<Appended>) -> Result<()> {
         self.view.check()?;
         match appended {
@@ -313,7 +320,7 @@ impl Commit<'_> {
 }
 
 impl Appended<'_> {
-    /// The second round of syncs, that of the heads.
+    /// The second round of syncs, which writes the log heads.
     pub fn confirm(mut self) -> Result<()> {
         let (commit, view) = (self.commit, &self.commit.view);
         let names = || view.names_of(commit.records()).ok();

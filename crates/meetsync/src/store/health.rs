@@ -36,11 +36,11 @@ pub struct Health {
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
     is_compacted: AtomicBool,
-    /// The last repair has failed for want of room.
+    /// The last repair has failed for lack of room.
     pub lacks_room: AtomicBool,
     on_damage: OnceLock<DamageHandler>,
     is_silent: bool,
-    /// A failed read has cut a meeting, and nobody has looked since whether the whole log does.
+    /// A failed read has cut a meeting, and nobody has checked since whether the whole log is unreadable.
     pub has_failed_read: AtomicBool,
 }
 
@@ -94,7 +94,7 @@ impl Health {
         result
     }
 
-    /// As [`Self::watch`], for a store whose files are sound, so that a restart mends it too.
+    /// As [`Self::watch`], for a store whose files are sound, so that a restart is enough to mend it.
     pub fn halt(&self, what: &str) -> StoreError {
         if self.record(what) {
             self.listeners.notify();
@@ -102,7 +102,7 @@ impl Health {
         StoreError::Damaged(what.into())
     }
 
-    /// Returns whether that is news to tell.
+    /// Records the damage, and returns whether listeners must be told of it.
     fn record(&self, what: &str) -> bool {
         let is_news = self.damage.set(what.into()).is_ok() && !self.is_silent;
         if is_news {

@@ -1,7 +1,8 @@
-//! Where the log last had news of each key and each team, so that a cached lookup outlasts all other facts.
+//! Records where the log last had news of each key and each team, so that a cached lookup stays valid while other facts
+//! arrive.
 //!
-//! All the views of one generation share it. A record is noted while it is indexed, and so before any view has it. Keys
-//! share slots, and a commit that fails leaves its notes. Both only make a lookup be done again.
+//! All the views of one generation share this table. A record is entered while it is indexed, and so before any view
+//! has it. Keys share slots, and a commit that fails leaves its entries. Both only cause a lookup to be repeated.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,15 +11,15 @@ use super::log::Position;
 use super::view::View;
 use crate::fact::{Key, Scope};
 
-/// A meeting of 300 facts touches one in 25.
+/// A meeting of 300 facts touches one slot in 25.
 const SLOTS: usize = 8192;
 
 #[derive(Clone, Copy)]
 pub enum Topic<'a> {
-    /// Its enrollments and its revocation.
+    /// The key's enrollments and its revocation.
     Key(&'a Key),
     Rosters(&'a Scope),
-    /// The rosters and the enrollments of admins that it has signed.
+    /// The rosters, and the enrollments of admins, that the key has signed.
     SignedBy(&'a Key),
     /// The revocation of any root or admin.
     RevokedAdmins,

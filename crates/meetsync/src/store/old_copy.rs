@@ -1,7 +1,9 @@
-//! Tells an old copy of the store from one that was only moved, by the second folder's [acknowledgement](super::head).
+//! Tells an old copy of the store from a store that was only moved, by the second folder's
+//! [acknowledgement](super::head).
 //!
-//! It goes on showing a loss until that is mended: a commit replaces it first by one that names no store, and then by
-//! one that is ahead of the copy. So it shows the same if the copy is put back once more, which erases the manifest's note.
+//! The acknowledgement goes on showing a loss until that loss is mended. A commit first replaces it by one that names
+//! no store, and then by one that is ahead of the old copy. So it shows the loss again if the same copy is restored
+//! once more, which erases the manifest's record of the loss.
 
 use super::appender::Appender;
 use super::error::{Result, damaged};
@@ -11,8 +13,8 @@ use super::{ManifestCache, Store, View, files, roster_names};
 use crate::platform::Disk;
 
 const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had acknowledged";
-/// An empty file, which a store gets once the second folder durably names it. If that folder later names another
-/// store, the other has run in between, and this one lacks what it acknowledged.
+/// An empty file, which a store gets once the second folder durably names it. If that folder later names another store,
+/// the other store has run in between, and this one lacks what the other acknowledged.
 const PAIRED: &str = "paired";
 
 impl Store {
@@ -33,8 +35,9 @@ impl Store {
         Ok(())
     }
 
-    /// Notes a loss if the second folder knows of another store, or if this is a copy and it knows of a log that went on
-    /// otherwise. A store that is new, or has just been provisioned, has rightly taken the other's place.
+    /// Records a loss if the second folder knows of another store, or if this store is a copy and the second folder
+    /// knows of a log that continued differently. A store that is new, or has just been provisioned, has rightly taken
+    /// the other's place.
     pub(crate) fn notice_other_log(&self, view: &View, has_broken_seal: bool) -> Result<()> {
         let other = *self.other_acknowledgement.lock();
         if let Some(other) = other {
@@ -67,8 +70,8 @@ impl Store {
     }
 }
 
-/// For a second copy that moves. Either folder may be the later one, so that acknowledgement stays which says more against
-/// the store on `disk`.
+/// Moves the acknowledgement along with a second copy that moves. Either folder may be the later one, so the
+/// acknowledgement that stays is the one that shows more of a loss in the store on `disk`.
 pub fn carry_over_acknowledgement(disk: &dyn Disk, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     let Some(former) = Head::known_to(Some(from)) else { return Ok(()) };
     // A wiped store needs the names of rosters in that file all the more.

@@ -20,7 +20,7 @@ use super::{ManifestCache, SecondHead, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
-/// Why a store halts whose disk takes no write after a kill. Its files are sound, so the repair only starts it again.
+/// Why a store halts if its disk takes no write after a kill. Its files are sound, so the repair only starts it again.
 pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durable";
 
 impl Store {
@@ -100,7 +100,7 @@ impl Store {
         if let Some((view, appender)) = unless_damaged(health.watch(store.blame_bad_sector(started)))? {
             damage_note::keep(&store.disk, &manifest, &health);
             if !store.is_low_on_space() {
-                // The next start tries again.
+                // If this fails, the next start tries again.
                 drop(Head::spread(&*store.disk));
             }
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
@@ -127,7 +127,8 @@ impl Store {
         self.check_sectors_aside()
     }
 
-    /// A bad sector must not keep the device from starting, and from taking revocations. The repair waits for it.
+    /// Turns a read that failed on a bad sector into damage, so that the sector does not keep the device from starting
+    /// and from taking revocations. The repair then waits for that sector.
     fn blame_bad_sector<T>(&self, result: Result<T>) -> Result<T> {
         match result {
             Err(StoreError::Io(error))
@@ -216,7 +217,7 @@ pub(super) fn load(
         check_torn(disk, manifest, whole..written, is_sure)?;
     }
     if !unacknowledged.is_empty() {
-        // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
+        // These records may be only in the page cache, which a failed sync can even mark clean, so write them again.
         appender
             .overwrite_tail(&unacknowledged)?
             .map_err(|error| damaged(format!("{NOT_REWRITTEN}: {error}")))?;
@@ -224,8 +225,8 @@ pub(super) fn load(
     for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {
         view.index_record(&record?)?;
     }
-    // A disk that takes no write must not keep the device from handing on its revocations. The next append begins with
-    // this too. But every commit needs the end of the log, so that must be readable.
+    // A disk that takes no write must not keep the device from handing on its revocations, and the next append discards
+    // the tail anyway. But every commit needs the end of the log, so that must be readable.
     appender.discard_tail().or_else(|_| appender.log_checksum().map(drop))?;
     // Make the manifest that was read durable before removing the tables that another one may name.
     disk.sync_names()?;

@@ -1,7 +1,7 @@
-//! The store acknowledges only into files that are its own, and that its next start will read.
+//! Makes sure that the store acknowledges facts only into files that are its own, and that its next start will read.
 //!
-//! A file that is replaced under it counts as damage, and the repair goes on with what is there now. Nothing mends a
-//! replaced folder but opening the store again, since another process may have the new one.
+//! A file that is replaced while the store is open counts as damage, and the repair goes on with what is there now. A
+//! replaced folder is mended only by opening the store again, since another process may have the new folder.
 
 use std::io::ErrorKind;
 
@@ -19,7 +19,7 @@ impl Store {
         if let Some(_no_other_job) = self.exclusive_job.try_lock()
             && let Ok(view) = self.view()
         {
-            // If they cannot be looked at, the next commit fails.
+            // If the files cannot be examined, the next commit fails.
             drop(self.watch_files(self.check_folder().and_then(|()| view.log.check_in_place())));
         }
     }
@@ -41,9 +41,10 @@ impl Store {
         result.or_else(|error| self.health().watch(Err(self.blame_folder(error))))
     }
 
-    /// For a start. One that lacks the room goes on, and the next tries again.
+    /// At a start, replaces the files that have a second hard link by copies. If there is no room for that, the start
+    /// goes on, and the next one tries again.
     pub(super) fn unshare_files(&self, manifest: &Manifest, lacks_home: bool) {
-        // The two files of the home have yet to be made then.
+        // Without a WAL, room must be left for its two files, which have yet to be made.
         let homes = if lacks_home { 2 * self.home_room().iter().sum::<u64>() } else { 0 };
         let leave_free = self.room_left_by_copies().saturating_add(homes);
         for name in manifest.finished_files() {

@@ -1,8 +1,8 @@
 //! Does a commit's lookups beforehand, with no lock, and so on any thread.
 //!
 //! A commit would spend most of its time searching the sorted tables: for the enrollments that its facts name, for
-//! their members' cards, and to confirm that the facts are new. Tables and records never change, so all that is found
-//! here stays true, whatever is committed meanwhile. The commit searches only what has come since.
+//! their members' signer summaries, and to confirm that the facts are new. Tables and records never change, so all that
+//! is found here stays true, whatever is committed meanwhile. The commit searches only what has come since.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub(super) struct LookedUp {
     pub links: HashMap<FactId, Arc<EnrollmentLink>>,
     /// The enrollments of keys that are to be revoked, and the versions before new rosters.
     pub records: HashMap<Position, Record>,
-    /// For each roster whose members all have cards.
+    /// The positions of the members' signer summaries, for each roster whose members all have one.
     pub cards: HashMap<FactId, Vec<Option<Position>>>,
 }
 
@@ -80,7 +80,7 @@ impl View {
         index.probe(hashes, &context.filters)
     }
 
-    /// It must be from this view or an earlier one.
+    /// Uses `prefetch` for this view's lookups. It must be from this view or an earlier one.
     pub(super) fn use_prefetch(&mut self, prefetch: Option<&Prefetch>) {
         (self.looked_up, self.index.probed) =
             prefetch.map(|it| (it.looked_up.clone(), it.probed.clone())).unzip();
@@ -90,7 +90,7 @@ impl View {
 struct Fetcher<'a> {
     view: &'a View,
     found: LookedUp,
-    /// Those that the facts do not show by themselves.
+    /// The hashes to probe for that the facts do not show by themselves.
     hashes: Vec<HashPrefix>,
     held: Vec<Fact>,
 }
@@ -102,7 +102,7 @@ impl Fetcher<'_> {
             self.found.records.insert(same.at, Record { fact: fact.clone(), ..same });
             return Ok(());
         }
-        // First, since reading it shows where most of the members' cards are.
+        // The previous version is read first, since that shows where most of the members' signer summaries are.
         if let Some(roster) = fact.as_roster().filter(|roster| roster.members.len() <= MAX_PACKED_MEMBERS)
             && let Some(before) = self.view.first_of_version(&roster.team, roster.version.wrapping_sub(1))?
             && before.fact.as_roster().is_some_and(|before| before.members.len() <= MAX_PACKED_MEMBERS)
@@ -152,7 +152,7 @@ fn hashes_of(fact: &Fact) -> impl Iterator<Item = HashPrefix> {
         fact.revoked_key().map(|key| hash(&schema::enrollments().with(&key))),
         fact.as_roster().map(|roster| hash(&schema::versions().with((&roster.team, roster.version)))),
     ];
-    // They show whether it is the highest, and whether it drops a member.
+    // The neighbouring versions show whether a roster is the highest, and whether it drops a member.
     let beside = fact.as_roster().into_iter().flat_map(|roster| {
         let versions = [roster.version.wrapping_sub(1), roster.version.wrapping_add(1)];
         versions.map(|version| hash(&schema::versions().with((&roster.team, version))))

@@ -1,8 +1,9 @@
 //! What the index keeps about the revoked keys as a whole, so that nothing has to go through them all.
 //!
-//! That is their digest, and a queue of the **unmarked** ones: a key joins it when it is revoked and gets no mark, and
-//! whenever a mark of it is retired. So every revoked key without a live enrollment is in the queue, or has a mark that
-//! the backlog has yet to retire. `journal/decisions/revoked-keys-in-the-index.md` has the reasons.
+//! That is their digest, and a queue of the **unmarked** keys. A key joins that queue when it is revoked and gets no
+//! revocation marker, and whenever one of its markers is retired. So every revoked key without a live enrollment is in
+//! the queue, or has a marker that the backlog has yet to retire. `journal/decisions/revoked-keys-in-the-index.md` has
+//! the reasons.
 
 use std::sync::Arc;
 
@@ -19,9 +20,11 @@ use super::view::View;
 use crate::fact::subtree::Subtree;
 use crate::fact::{FactId, Key};
 
-/// With two for each key that has no reason to be in the queue any more, at most half of it are such keys.
+/// How many entries are reviewed for each key that no longer belongs in the queue. With two, at most half of the queue
+/// consists of such keys.
 const REVIEWS_PER_LATE_ENROLLMENT: u64 = 2;
-/// With more fallen slots, or keys that lack marks, a search goes through all that is cut off instead of listing those.
+/// With more slots of revoked sponsors than this, or more keys that lack markers, a search goes through all that is cut
+/// off instead of listing those.
 const MOST_LISTED: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,7 +32,8 @@ pub(super) struct RevokedKeys {
     digest: Digest,
     /// The numbers of the queue's entries. Each points to a record whose subject is the key.
     unmarked: std::ops::Range<u64>,
-    /// How many entries maintenance is to take from its front. Those that are still needed join it again.
+    /// How many entries maintenance is to take from the queue's front. Those that are still needed join the queue
+    /// again.
     to_review: u64,
 }
 
@@ -38,7 +42,7 @@ impl RevokedKeys {
         self.digest.insert(&FactId(key.0));
     }
 
-    /// A key that was revoked already has got a live enrollment, and so a mark.
+    /// Records that a key which was revoked already has got a live enrollment, and so a marker.
     pub fn note_late_enrollment(&mut self) {
         let len = self.unmarked.end.saturating_sub(self.unmarked.start);
         self.to_review = self.to_review.saturating_add(REVIEWS_PER_LATE_ENROLLMENT).min(len);
@@ -61,7 +65,8 @@ impl View {
         Arc::make_mut(&mut self.revoked).unmarked.end = number.saturating_add(1);
     }
 
-    /// Takes the keys that have a mark out of a bounded part of the queue. Every revoked key must have all its marks.
+    /// Takes the keys that have a marker out of a bounded part of the queue. Every revoked key must have all its
+    /// markers.
     pub(super) fn review_unmarked(&mut self) -> Result<()> {
         let count = self.revoked.to_review.min(self.caps.marks_per_step as u64);
         for at in self.unmarked_from(self.revoked.unmarked.start, count)? {
@@ -103,12 +108,13 @@ impl View {
     }
 }
 
-/// What a search leaves to the next. It holds for the later views of the same generation.
+/// What one search leaves to the next. It is valid for the later views of the same generation.
 #[derive(Clone, Default)]
 pub struct UnmarkedCursor {
-    /// How much of the queue it has seen.
+    /// How much of the queue the search has seen.
     seen: u64,
-    /// The keys that still lacked marks, so that a fall may not lead to them. `None` if those are not known.
+    /// The keys that still lacked markers, so that a sponsor's revocation may not lead the search to them. `None` if
+    /// those keys are not known.
     lacked_marks: Option<Vec<Key>>,
 }
 
@@ -121,9 +127,10 @@ impl UnmarkedCursor {
 /// Finds the revoked keys that may have no live enrollment. It works in pieces, all in one view.
 pub struct UnmarkedSearch {
     queued: std::ops::Range<u64>,
-    /// Where marks may be cut off, and not yet retired.
+    /// Where markers may be cut off, and not yet retired.
     marks: Vec<Span>,
-    /// The slots of the sponsors that have fallen since the last search. `None` once it takes in all that is cut off.
+    /// The slots of the sponsors that have been revoked since the last search. `None` once the search covers all that
+    /// is cut off.
     fallen: Option<Vec<Subtree>>,
     lacked_marks: Option<Vec<Key>>,
     end: UnmarkedCursor,
@@ -148,7 +155,8 @@ impl UnmarkedSearch {
         })
     }
 
-    /// To be called for each sponsor that has been revoked since that search. Returns keys, as [`Self::go_on`] does.
+    /// Call this for each sponsor that has been revoked since the last search. It returns keys, as [`Self::go_on`]
+    /// does.
     pub fn include_fall(&mut self, view: &View, key: &Key) -> Result<Vec<Key>> {
         let Some(fallen) = &mut self.fallen else { return Ok(Vec::new()) };
         let as_root = view.roots().contains(key).then(|| Ok(Subtree::from_iter([*key])));

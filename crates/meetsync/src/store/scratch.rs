@@ -79,7 +79,7 @@ impl Scratch<'_> {
                 let space = self.space.read();
                 let file = space.file.as_deref().expect("the block was written to it");
                 let mut bytes = files::read(file, offset, len)?;
-                // It is no part of the store, which therefore needs no repair.
+                // The scratch file is no part of the store, which therefore needs no repair.
                 let changed = || io::Error::other("a temporary file came back changed");
                 bytes.truncate(files::strip_checksum(offset, &bytes).ok_or_else(changed)?.len());
                 Ok(bytes.into())

@@ -7,8 +7,8 @@ use super::view::View;
 use crate::fact::{Fact, Key};
 
 impl View {
-    /// Packs the next record and makes it readable. It is not yet indexed or written. It refers only to cards
-    /// that lie before `spared`, since each must have its spare on disk.
+    /// Packs the next record and makes it readable. It is not yet indexed or written. It refers only to signer
+    /// summaries that lie before `spared`, since each must have its spare copy on disk.
     pub(super) fn stage(&mut self, record: Record, spared: Option<Position>) -> Result<Record> {
         let (fact, at) = (record.fact.clone(), self.end);
         let packed = match spared {

@@ -1,8 +1,8 @@
-//! The mark of a store that is still being filled from a snapshot.
+//! The file that marks a store which is still being filled from a snapshot.
 //!
-//! Half a store may have a stolen key's enrollment without the revocation, so it is discarded. But release 0.2.0 ignores
-//! the mark. Every release makes the file of [acknowledgements](super::head) before it takes a fact, and a provisioning
-//! makes none. So a store with that file has been in use, and stays.
+//! Half a store may have a stolen key's enrollment without the revocation, so it is discarded. But release 0.2.0
+//! ignores this file. Every release makes the file of [acknowledgements](super::head) before it takes a fact, and
+//! provisioning makes none. So a store with that file has been in use, and stays.
 
 use super::error::Result;
 use super::files;

@@ -13,7 +13,7 @@ pub struct LendingDisk {
 }
 
 struct LendingFile {
-    /// `None` only while it is dropped.
+    /// `None` only while this file is being dropped.
     file: Option<Arc<dyn File>>,
     ballast: Arc<Ballast>,
 }

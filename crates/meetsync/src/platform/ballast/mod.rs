@@ -18,24 +18,25 @@ use super::{Disk, Platform, are_on_one_volume};
 use lending::LendingDisk;
 use pieces::{BLOCK_BYTES, PIECE_BYTES, Pieces};
 
-/// With more free room than this, the ballast is in no hurry.
+/// With more free room than this, the ballast need not grow at once.
 const ROOMY_BYTES: u64 = 4 << 30;
 const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(60);
 /// A write that still fails after so much more than its size has been freed fails for another reason.
 const MOST_FREED_IN_VAIN: u64 = 8 * PIECE_BYTES;
-/// The caller waits while the ballast takes room back.
+/// The most room that the ballast takes back at once, since the caller waits meanwhile.
 const MOST_TAKEN_BACK: u64 = 8 * PIECE_BYTES;
 
 pub(crate) struct Ballast {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    /// The uptime from which it grows on a roomy disk too.
+    /// The uptime from which the ballast grows on a roomy disk too.
     unhurried_from: Duration,
-    /// Held from freeing room until the write has had it, or another thread would take it back first.
+    /// This lock is held from freeing room until the write has used it, or another thread would take the room back
+    /// first.
     pieces: Mutex<Pieces>,
-    /// The size of the pieces, for those who must not wait.
+    /// The size of the pieces, for callers that must not wait for the lock.
     held_bytes: AtomicU64,
-    /// What it has given up since the start, and has not got back.
+    /// The bytes that the ballast has given up since the start, and has not got back.
     lent_bytes: AtomicU64,
     failed_at: Mutex<Option<Duration>>,
 }
@@ -75,7 +76,7 @@ impl Ballast {
         ballast
     }
 
-    /// What it holds beyond the reserve. The disks do not report that part as free, so only new facts use it.
+    /// What the ballast holds beyond the reserve. The disks do not report that part as free, so only new facts use it.
     pub fn bytes_for_growth(&self) -> u64 {
         self.held_bytes.load(Relaxed).saturating_sub(self.reserve_bytes)
     }
@@ -91,7 +92,7 @@ impl Ballast {
         self.held_bytes.load(Relaxed).min(self.reserve_bytes)
     }
 
-    /// Whether [`Self::maintain`] would bring it closer to `size`.
+    /// Whether [`Self::maintain`] would bring the ballast closer to `size`.
     pub fn needs_maintenance(&self, size: u64, now: Duration) -> bool {
         if self.failed_at.lock().is_some_and(|at| now < at + WAIT_AFTER_FAILURE) {
             return false;
@@ -103,7 +104,7 @@ impl Ballast {
             || (held < size && self.disk.free_bytes().is_ok_and(may_grow))
     }
 
-    /// It takes at most half of the room above the reserve, since other programs and devices need some too.
+    /// The ballast takes at most half of the room above the reserve, since other programs and devices need some too.
     fn has_room_to_grow(&self, free: u64) -> bool {
         free.saturating_sub(PIECE_BYTES) >= self.reserve_bytes.saturating_add(self.held_bytes.load(Relaxed))
     }
@@ -149,8 +150,8 @@ impl Ballast {
         }
         let mut pieces = self.pieces.lock();
         let before = pieces.bytes();
-        // It frees little at first, since another program may get there before the write. On Btrfs the cuts may free
-        // nothing until a whole file has gone.
+        // Free little at first, since another program may take the room before the write does. On Btrfs, truncating may
+        // free nothing until a whole file has gone.
         let more = (1..).map(|step| (BLOCK_BYTES << step.min(8)).min(PIECE_BYTES));
         for cut in [bytes.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES].into_iter().chain(more) {
             if pieces.cut(cut).is_err() {
@@ -171,14 +172,15 @@ impl Ballast {
         self.lent_bytes.load(Relaxed) > 0
     }
 
-    /// For after the device has freed room.
+    /// Takes lent room back. Call it after the device has freed some.
     fn take_back(&self) {
         if self.has_lent() {
             self.take_back_into(self.pieces.lock());
         }
     }
 
-    /// It writes until that fails, since a file system reports freed room only once a write has made it look.
+    /// Grows the ballast until a write fails, since a file system reports freed room only once a write has made it
+    /// look.
     fn take_back_into(&self, mut pieces: MutexGuard<Pieces>) {
         if self.disk.free_bytes().is_ok_and(|free| self.has_room_to_grow(free)) {
             return;

@@ -20,7 +20,7 @@ impl Piece {
     }
 }
 
-/// In order. Those that cannot be looked at count as missing.
+/// The pieces on `disk`, in order. Those that cannot be examined count as missing.
 pub fn find(disk: &dyn Disk) -> Vec<Piece> {
     let piece = |name: String| {
         let number: u32 = name.strip_prefix(PREFIX)?.parse().ok()?;
@@ -32,11 +32,12 @@ pub fn find(disk: &dyn Disk) -> Vec<Piece> {
     pieces
 }
 
-/// Only the last one ever changes.
+/// The ballast's pieces. Only the last one ever changes.
 pub struct Pieces {
     disk: Arc<dyn Disk>,
     all: Vec<Piece>,
-    /// A file system that compresses or shares blocks would hold no room for any other bytes.
+    /// The pieces hold random bytes, since a file system that compresses or shares blocks would keep no room for any
+    /// others.
     random: blake3::OutputReader,
 }
 
@@ -59,7 +60,7 @@ impl Pieces {
         }
     }
 
-    /// Adds at most so many bytes, to one file. After a failure it has kept those that fitted.
+    /// Adds at most `most` bytes, to one file. After a failure, the bytes that fitted are kept.
     pub fn append(&mut self, most: u64) -> io::Result<()> {
         self.notice_deletions();
         if self.all.last().is_none_or(|last| last.bytes >= PIECE_BYTES) {
@@ -80,7 +81,7 @@ impl Pieces {
         self.all.last().map_or(Ok(()), |last| self.disk.open(&last.name())?.sync())
     }
 
-    /// Shortens them by so many bytes, or by all that they have. It fails if there is none.
+    /// Shortens the pieces by that many `bytes`, or by all that they have. It fails if there is no piece.
     pub fn cut(&mut self, bytes: u64) -> io::Result<()> {
         self.notice_deletions();
         let left = self.bytes().saturating_sub(bytes);
@@ -98,7 +99,7 @@ impl Pieces {
         }
     }
 
-    /// It fails if there is none.
+    /// Removes the last piece. It fails if there is none.
     pub fn remove_last(&mut self) -> io::Result<()> {
         match self.disk.remove(&self.all.last().ok_or(ErrorKind::NotFound)?.name()) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),

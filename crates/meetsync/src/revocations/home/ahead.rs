@@ -1,9 +1,9 @@
-//! A peer's revocations that are in force **ahead** of their commit, since another has the commit lock for long.
+//! Puts a peer's revocations in force **ahead** of their commit, when another writer holds the commit lock for long.
 //! `journal/decisions/ahead-of-a-commit.md` has the reasons.
 //!
-//! They are durable in both files of the home, but no view has them. A verdict on such a key is no, and the key is doubted
-//! in all other answers. Whatever else reads the store for an app or a peer **settles** them first: it commits them itself,
-//! and so waits for the lock as they do.
+//! Such a revocation is durable in both files of the WAL, but no view of the store has it. A question about its key
+//! gets a no, and all other answers treat the revocation as unstored. Anything else that reads the store for an app or
+//! a peer first **settles** these revocations: it commits them itself, and so waits for the lock too.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,7 +16,8 @@ use crate::platform::work;
 use crate::revocations::{HomeRecord, Origin};
 use crate::store::Result;
 
-/// Take them before the view: one leaves them once a later view has it, or the device is no longer well.
+/// The revocations that are ahead of their commit. Read them before you take a view of the store, because a revocation
+/// leaves this list once a later view has it, or once the device is no longer well.
 #[derive(Clone, Default)]
 pub(crate) struct Ahead(Arc<Vec<(Fact, HomeRecord)>>);
 
@@ -43,8 +44,9 @@ impl Home {
         self.ahead.lock().clone()
     }
 
-    /// Puts in force those of some verified and valid `revocations` whose keys are trusted, if the home has room for all.
-    /// The caller then commits them, and [settles](Self::settle_ahead) whatever becomes of that. Returns their ids.
+    /// Of some verified and valid `revocations`, puts in force those whose keys are trusted, provided that the WAL has
+    /// room for all of those. Returns their ids. The caller must then commit them, and [settle](Self::settle_ahead)
+    /// whether or not that works.
     pub(crate) fn bring_ahead<'f>(
         &self,
         host: &impl HomeHost,
@@ -84,7 +86,8 @@ impl Home {
         Ok(ids)
     }
 
-    /// Returns once the store has all that were ahead at the call. If it cannot take them, the device is not well.
+    /// Returns once the store has all the revocations that were ahead of their commit at the call. If the store cannot
+    /// take them, the device is no longer well.
     pub(crate) fn settle_ahead(&self, host: &impl HomeHost) -> Result<()> {
         let Ahead(ahead) = self.ahead();
         if ahead.is_empty() {

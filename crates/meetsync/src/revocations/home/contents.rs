@@ -1,4 +1,4 @@
-//! The home's records in memory, and which further ones have room.
+//! Holds the WAL's records in memory, and decides whether a further record has room.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,31 +10,33 @@ use crate::revocations::{Carrier, HomeRecord, NAMES, Name, Origin, REVOCATIONS};
 use crate::store::{Result, Subtree, View};
 
 const NAMES_IN_RECORD: usize = 128;
-/// What a record takes besides its names, at most.
+/// The most bytes that a record takes besides its names.
 const FRAME_BYTES: u64 = 22;
 pub(super) const JUDGED_NAMES: Origin = Origin::Names { are_judged: true };
-/// Names that nobody has paid for get this part of the room.
+/// The names of keys of which no enrollment is held get one part in so many of the room for names.
 const UNPAID_NAMES: u64 = 8;
 
-/// Who is charged for a revocation's room, and what becomes of it if there is none.
+/// Who is charged for a revocation's room in the WAL, and what happens to the revocation if there is no room.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Stake {
-    /// The operator handed it in, and its key is not trusted.
+    /// The operator handed the revocation in, and its key is not trusted.
     Operator,
-    /// Its key is trusted, and this is the key's first subtree.
+    /// The revoked key is trusted, and this is the key's first subtree.
     Trusted(Subtree),
     CutOff,
-    /// A thief can make any number of these, so they stay behind once their names have no room either.
+    /// The device holds no enrollment of the revoked key. A thief can make any number of such revocations, so they are
+    /// dropped once even their names have no room.
     Unpaid,
-    /// The store could not be read, so the peer that brought it is charged. If its name has no room either, the device has
-    /// to catch up again.
+    /// The store could not be read, so the peer that brought the revocation is charged. If not even the key's name has
+    /// room, the device has to catch up again.
     Unjudged(Carrier),
 }
 
 /// All peers that show no chain share one place in the tree, as deep as a team's device.
 pub(crate) const STRANGER: Carrier = [[0; 4], [1; 4], [2; 4]];
 
-/// Nearly every key has the same root, so that is not charged. A short chain's last key stands in for those below it.
+/// The subtrees that are charged for the peer with that `chain`. The root is not charged, since nearly every key has
+/// the same one. In a short chain, the last key stands in for the missing levels.
 pub(in crate::revocations) fn carrier_of(chain: &[Key]) -> Carrier {
     std::array::from_fn(|level| {
         let keys = chain.iter().take(level + 2).flat_map(|key| key.0).chain([level as u8]).collect_vec();
@@ -60,12 +62,12 @@ impl Stake {
 pub(super) struct Contents {
     room: [u64; 2],
     records: Vec<HomeRecord>,
-    /// The origins under which it has these bytes.
+    /// For the bytes of each record, the origins under which the WAL holds them.
     origins: HashMap<Arc<[u8]>, Vec<Origin>>,
     counts: [usize; 2],
     used: [u64; 2],
     charges: HashMap<Key, u64>,
-    /// The bytes of each kind that are charged to the subtrees of carriers.
+    /// For each subtree of a peer, and each kind of record, the bytes that are charged to it.
     carried: HashMap<([u8; 4], usize), u64>,
 }
 
@@ -96,12 +98,12 @@ impl Contents {
         self.used[kind]
     }
 
-    /// The bytes of the revocations of trusted keys, in the root's subtree that has most.
+    /// The most bytes that any one root's subtree is charged, for revocations of trusted keys.
     pub fn charged(&self) -> u64 {
         self.charges.values().copied().max().unwrap_or(0)
     }
 
-    /// Adds it whatever the room, unless it is there.
+    /// Adds `record` whether or not there is room, unless the WAL has it already.
     pub fn push(&mut self, record: HomeRecord) {
         let origins = self.origins.entry(record.bytes.clone()).or_default();
         if !origins.contains(&record.origin) {
@@ -117,7 +119,7 @@ impl Contents {
         }
     }
 
-    /// Leaves it only `records`. Those that stay are charged to nobody.
+    /// Replaces all records with `records`. If that changes the bytes of revocations, all charges are dropped.
     pub fn replace(&mut self, records: Vec<HomeRecord>) {
         let (used, charges) = (self.used[REVOCATIONS], std::mem::take(&mut self.charges));
         *self = Self::new(self.room);
@@ -127,7 +129,7 @@ impl Contents {
         }
     }
 
-    /// For what a start has found, so that a restart gives no thief a new share.
+    /// Sets the charges for the records that a start has found, so that a restart gives no thief a new share.
     pub fn set_charges(&mut self, found: impl IntoIterator<Item = (Subtree, u64)>) {
         self.charges.clear();
         found.into_iter().for_each(|(payers, bytes)| self.charge(&payers, bytes));
@@ -141,7 +143,7 @@ impl Contents {
         payers.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += bytes);
     }
 
-    /// Whether it has these bytes, with at least as strong a claim on the store.
+    /// Whether the WAL has the bytes of `record` already, under an origin that obliges the store at least as much.
     pub fn covers(&self, record: &HomeRecord) -> bool {
         let strength = |it: &HomeRecord| (it.is_exact(), !it.is_unjudged());
         let covers =
@@ -149,8 +151,9 @@ impl Contents {
         self.origins.get(&record.bytes).is_some_and(|origins| origins.iter().any(covers))
     }
 
-    /// A revocation has a place while more room is left than its payers have used. So a subtree at depth `d` stops at
-    /// `1 / (d + 1)` of the room. What a key's own subtree has used does not count against that key's revocation.
+    /// Adds `record` if it has room, which it has while more room is left than the subtrees charged for it have used.
+    /// So a subtree at depth `d` stops at `1 / (d + 1)` of the room. What a key's own subtree has used does not count
+    /// against that key's revocation.
     pub fn insert(&mut self, record: &HomeRecord, stake: &Stake) -> bool {
         if self.covers(record) {
             return true;
@@ -163,7 +166,7 @@ impl Contents {
                 let own = subtree.last().map_or(0, charge);
                 subtree.iter().map(|payer| charge(payer).saturating_sub(own)).sum()
             }
-            // A packed one has no name to leave behind, so whole junk must not keep it out.
+            // A packed record has no key whose name could be kept instead, so junk revocations must not keep it out.
             Stake::Unjudged(_) if record.is_packed() => used / 2,
             Stake::Unjudged(carrier) => used + 2 * self.owed_by(carrier, REVOCATIONS),
             Stake::CutOff | Stake::Unpaid => used,
@@ -200,7 +203,7 @@ impl Contents {
             Stake::Unpaid => (JUDGED_NAMES, (room / UNPAID_NAMES).saturating_sub(used)),
             _ => (JUDGED_NAMES, room.saturating_sub(used)),
         };
-        // The frames count towards a share only afterwards, so that a small one is of some use.
+        // The records' framing counts towards a share only afterwards, so that even a small share is of some use.
         let most = left.min(self.left_beside_frames(names.len())) as usize / size_of::<Name>();
         let placed = &names[..names.len().min(most)];
         records_of(placed, origin).for_each(|record| self.push(record));
@@ -217,7 +220,7 @@ impl Contents {
         self.share_left(carrier, self.room[NAMES] / 2) as usize / size_of::<Name>()
     }
 
-    /// For names that are paid for.
+    /// Whether `count` more names have room, for keys of which an enrollment is held.
     pub fn has_room_for_names(&self, count: usize) -> bool {
         count <= self.left_beside_frames(count) as usize / size_of::<Name>()
     }
@@ -232,7 +235,8 @@ pub(super) fn records_of(names: &[Name], origin: Origin) -> impl Iterator<Item =
     names.chunks(NAMES_IN_RECORD).map(move |some| HomeRecord { origin, bytes: some.as_flattened().into() })
 }
 
-/// The names among `records` that `stay`, in as few records as can be. One that is alone takes twice its size.
+/// Packs the names in `records` for which `stays` is true into as few records as possible. A name that is alone in its
+/// record takes twice its size.
 pub(super) fn merged_names(records: &[HomeRecord], stays: impl Fn(&Name, Origin) -> bool) -> Vec<HomeRecord> {
     let names = records.iter().flat_map(|record| record.names().iter().map(|name| (record.origin, *name)));
     let staying = names.filter(|(origin, name)| stays(name, *origin)).into_group_map();

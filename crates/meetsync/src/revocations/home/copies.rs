@@ -1,4 +1,5 @@
-//! The home's files as one: a start reads their union, and finds out whether that lacks anything.
+//! Treats the WAL's files as one. A start reads the union of their records, and finds out whether any record is
+//! missing.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -14,25 +15,26 @@ use crate::platform::{Disk, Job};
 use crate::revocations::{HomeFile, HomeRecord, Label, NAMES, REVOCATIONS, Reading};
 use crate::store::{Result, Store, StoreError};
 
-/// A note in the store's folder that there is a home, by which the loss of all its files shows.
+/// A file in the store's folder that says that a WAL has been made. It reveals the loss of all the WAL's files.
 const MADE: &str = "home-made";
-/// A file that has been unreadable for so long is taken for lost, unless its label says that it has an only copy.
+/// A file that has been unreadable for this long is taken for lost, unless its label says that it has a record's only
+/// copy.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) struct Copies {
     files: Vec<HomeFile>,
-    /// What each is to have.
+    /// The label that each file is to have.
     pub label: Label,
     was_made: bool,
-    /// What each file had at the start. The records are kept only until they are checked.
+    /// What each file held at the start. The records are kept here only until they have been checked.
     seen: Vec<Reading>,
-    /// What was found has been compared with what the labels need.
+    /// The records that were found have been compared with the counts in the labels.
     is_checked: bool,
     unreadable_since: Option<Duration>,
 }
 
 impl Copies {
-    /// The first disk is the store's.
+    /// The first of `disks` is the store's.
     pub fn on(
         disks: impl Iterator<Item = Arc<dyn Disk>>,
         network: NetworkId,
@@ -64,7 +66,8 @@ impl Copies {
         self.files.iter().filter(|file| !file.is_read()).count()
     }
 
-    /// Adds to `contents` what the unread files have. It fails while they may have something that was not found.
+    /// Adds to `contents` the records of the files that are still unread. It fails while an unreadable file may hold a
+    /// record that was not found elsewhere.
     pub fn read(&mut self, contents: &mut Contents, now: Duration) -> Result<()> {
         let mut failure = None;
         for (file, seen) in self.files.iter_mut().zip(&mut self.seen).filter(|(it, _)| !it.is_read()) {
@@ -84,7 +87,7 @@ impl Copies {
         Ok(())
     }
 
-    /// Compares what was found with what the latest labels need.
+    /// Compares the records that were found with the counts that the latest labels need.
     fn check(&mut self, counts: [usize; 2], failure: Option<StoreError>, is_lost: bool) -> Result<()> {
         let labels = self.seen.iter().filter_map(|reading| reading.label).collect_vec();
         let edition = labels.iter().map(|label| label.edition).max().unwrap_or(0);
@@ -96,7 +99,8 @@ impl Copies {
         let may_lack_some = is_unlabelled || (labels.is_empty() && self.was_made);
         let failure = failure.filter(|_| lacks_some || labels.is_empty() || (is_unlabelled && !is_lost));
 
-        // Each file that could be read gets the whole union and this label, also while another is awaited.
+        // Each file that could be read gets the whole union and this label, even while another file is still
+        // unreadable.
         let own = &mut self.label;
         labels.iter().for_each(|label| own.loss |= label.loss);
         own.edition = edition;
@@ -109,20 +113,22 @@ impl Copies {
         }
         own.loss.is_new |= lacks_some || may_lack_some;
         own.loss.is_alarm |= lacks_some;
-        // The count falls, so an old file must not stand in with a record that it no longer includes.
+        // The count goes down, so an old file must not make up for a loss with a record that the count no longer
+        // includes.
         own.edition = edition.saturating_add(tallies.iter().any(|tally| tally.missing > 0).into());
         self.is_checked = true;
         Ok(())
     }
 
-    /// While any record of a kind is needed, all are counted, or the others could make up for it.
+    /// While any record of a kind is needed, the label counts all of that kind. Otherwise an unneeded record could hide
+    /// the loss of a needed one.
     pub fn count_all(&mut self, contents: &Contents) {
         for (needed, count) in self.label.needed.iter_mut().zip(contents.counts()) {
             *needed = if *needed > 0 { count.max(*needed) } else { 0 };
         }
     }
 
-    /// The log and the second copy have all the revocations.
+    /// Records that the log and the second copy now have all the WAL's revocations.
     pub fn note_stored(&mut self, contents: &Contents) {
         self.label.needed[REVOCATIONS] = 0;
         for file in &mut self.files {
@@ -130,13 +136,13 @@ impl Copies {
         }
     }
 
-    /// They are replaced by the next save.
+    /// Gives up the files that could not be read. The next save replaces them.
     pub fn give_up_unread(&mut self) {
         self.files.iter_mut().filter(|file| !file.is_read()).for_each(HomeFile::give_up);
         self.is_checked = true;
     }
 
-    /// Finds out what each has lost, so that the next save adds that again.
+    /// Reads each file to find out what it has lost, so that the next save adds that again.
     pub fn scrub(&mut self) {
         for file in self.files.iter_mut().filter(|file| file.is_read()) {
             if file.read().failure.is_some() {
@@ -145,7 +151,8 @@ impl Copies {
         }
     }
 
-    /// The log cannot stand in for the records that have come since there were so many.
+    /// Marks as needed the records that were added since the counts were `before`, because the log cannot stand in for
+    /// them.
     pub fn note_added(&mut self, before: [usize; 2], contents: &Contents) {
         for ((needed, before), now) in self.label.needed.iter_mut().zip(before).zip(contents.counts()) {
             if now > before {
@@ -158,7 +165,7 @@ impl Copies {
         self.files.iter().any(|file| file.may_lack_some(all))
     }
 
-    /// Has `round` add to each file what it lacks, and returns how many have `all`.
+    /// Has `round` add to each file the records that it lacks, and returns how many files then have `all`.
     pub fn save<T>(&mut self, all: &[HomeRecord], round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
         let (label, saved) = (self.label, &AtomicUsize::new(0));
         let save = move |file: &mut HomeFile| saved.fetch_add(file.save(label, all).is_ok().into(), Relaxed);
@@ -167,7 +174,8 @@ impl Copies {
         (saved.load(Relaxed), result)
     }
 
-    /// Returns whether each that has been read has all the records and all its room.
+    /// Mends the files that have been read. Returns whether each of them has all the records and all its preallocated
+    /// room.
     pub fn mend(&mut self, all: &[HomeRecord], store: &Store) -> bool {
         let (mut has_any, mut has_all) = (false, true);
         for file in self.files.iter_mut().filter(|file| file.is_read()) {
@@ -181,7 +189,8 @@ impl Copies {
         has_all
     }
 
-    /// Does so on each volume that this brings out of its reserve.
+    /// Gives back the room that the files have borrowed from the disk's reserve, on each volume that then has its
+    /// reserve again.
     fn give_back_loans(&self) {
         let loans = self.files.iter().filter_map(HomeFile::loan).collect_vec();
         let volumes = loans.chunk_by(|one, other| one.shortfall == other.shortfall);
@@ -190,7 +199,8 @@ impl Copies {
         ending.flatten().for_each(|loan| _ = loan.give_back());
     }
 
-    /// Leaves them only `all`. One is written over in place while another has all that must stay.
+    /// Rewrites the files so that they hold only `all`. A file is overwritten in place only while another has all that
+    /// must stay.
     pub fn rewrite(&mut self, all: &[HomeRecord], are_whole: bool) -> Result<()> {
         let (mut has_twin, mut outcome) = (are_whole && self.len() > 1, Ok(()));
         self.label.edition += 1;
@@ -205,10 +215,10 @@ impl Copies {
 
 /// How the records of one kind compare with the labels, in the files of one edition.
 struct Tally {
-    /// A label needs them, or a crash has come before one could say.
+    /// A label needs these records, or a crash came before a label could say so.
     is_needed: bool,
     missing: usize,
-    /// Some that are missing may be nowhere else.
+    /// Some of the missing records may exist nowhere else.
     is_loss: bool,
 }
 
@@ -216,7 +226,7 @@ impl Tally {
     fn of(files: &[&Reading], kind: usize) -> Self {
         let needed_by = |file: &Reading| file.label.map(|label| label.needed[kind]);
         let needed = files.iter().filter_map(|file| needed_by(file)).max().unwrap_or(0);
-        // Behind an earlier label lie records that the last one has counted.
+        // A file with an earlier label may hold records beyond that label which the latest label has counted.
         let (last, earlier): (Vec<&Reading>, Vec<_>) =
             files.iter().partition(|it| needed_by(it) == Some(needed));
         let counted = last.iter().flat_map(|file| file.counted());

@@ -1,7 +1,8 @@
-//! The **doubted** keys: those of which the device has seen a valid revocation that is not in force.
+//! Tracks the **unstored revocations**: valid revocations that the device has seen, but that are not in force.
 //!
-//! The home had no room for it and kept only the key's name, or the store cannot take it. No yes rests on such a key, it
-//! gets no meeting, and the device is no witness for it. That ends when the revocation is in force, whoever brings it.
+//! Either the WAL had no room for the revocation and kept only the key's name, or the store cannot take it. No yes
+//! rests on such a key, the key gets no meeting, and the device is no witness for it. That ends when the revocation is
+//! in force, whoever brings it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,7 +36,7 @@ impl Home {
         }
     }
 
-    /// Lets go of the keys that are neither named nor unapplied.
+    /// Forgets each key of which the WAL has neither the name nor a revocation that the store could not take.
     pub(super) fn review_doubts(&self, contents: &Contents) {
         let mut names =
             BTreeSet::from_iter(self.unapplied.lock().iter().filter_map(|(it, _)| revoked_name(it)));
@@ -52,12 +53,12 @@ impl Doubts {
         self.0.is_empty()
     }
 
-    /// The same for the same keys.
+    /// The same set of keys always gives the same bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
         self.0.iter().flatten().copied().collect()
     }
 
-    /// These and further `keys`.
+    /// This set, with `keys` added.
     pub fn with(mut self, keys: impl Iterator<Item = Key>) -> Self {
         keys.for_each(|key| _ = Arc::make_mut(&mut self.0).insert(name_of(&key)));
         self
@@ -76,17 +77,18 @@ impl Doubts {
     }
 }
 
-/// The subtrees of the doubted keys under all their sponsors. They can be thousands, so each is looked up once.
+/// The subtrees of the keys with unstored revocations, under all their sponsors. There can be thousands of such keys,
+/// so each is looked up only once.
 #[derive(Clone)]
 pub(super) struct Places {
     of: Doubts,
     generation: Generation,
     read_up_to: Position,
     subtrees: SubtreeSet,
-    /// How many enrollments those stand for, and how many of these have been revoked or cut off since.
+    /// How many enrollments `subtrees` stands for, and how many of those have been revoked or cut off since.
     placed: usize,
     revoked: usize,
-    /// How many of them lie below each key.
+    /// How many of those enrollments lie below each key.
     below: Arc<BTreeMap<Name, usize>>,
     /// Those of `subtrees` that are not cut off. A meeting asks for them at every step.
     live: SubtreeSet,
@@ -144,7 +146,8 @@ impl Places {
             }
         }
         view.records_from(known.read_up_to.min(view.end())).try_for_each(add)?;
-        // A widened subtree does not end with the keys that it stands for. Waiting for half bounds the work.
+        // A widened subtree stays even after the keys that it stands for are revoked, so the set is built anew. Waiting
+        // until half of them are revoked bounds that work.
         if placed > cap && 2 * revoked >= placed {
             return Self::updated(None, doubts, view);
         }
@@ -162,7 +165,8 @@ impl Places {
 }
 
 impl Home {
-    /// Whether the name can be let go. One that was never `judged` may be of a key that nobody has enrolled.
+    /// Whether the WAL can drop this name. A name that was never checked against the store (`is_judged` is false) may
+    /// be that of a key that nobody has enrolled.
     pub(super) fn is_settled(
         &self,
         store: &Store,
@@ -179,17 +183,19 @@ impl Home {
         Ok((!is_judged && store.is_confirmed()) || view.revoking_any(name)?.next().transpose()?.is_some())
     }
 
-    /// Take them before the view: a key leaves them once a later view has its revocation.
+    /// The keys with unstored revocations. Read them before you take a view of the store, because a key leaves this set
+    /// once a later view has its revocation.
     pub(crate) fn doubts(&self) -> Doubts {
         self.doubts.lock().clone()
     }
 
-    /// So that no meeting has to.
+    /// Looks up the subtrees of the keys with unstored revocations in advance, so that no meeting has to.
     pub(super) fn look_up_doubts(&self, store: &Store) {
         _ = store.view().and_then(|view| self.unvouched_subtrees(&view));
     }
 
-    /// The subtrees for which this device is no witness. That is all of them, if it cannot read where a doubted key is.
+    /// The subtrees for which this device is no witness. That is the whole network if the device cannot read where in
+    /// the tree the key of an unstored revocation lies.
     pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
         let (doubts, mut live) = (self.doubts(), SubtreeSet::default());
         if doubts.is_empty() && !self.is_alarm() {

@@ -1,4 +1,4 @@
-//! Maintenance of the home: it mends the files, has the log and the second copy follow, and then empties it.
+//! Maintains the WAL: mends its files, copies its revocations to the log and the second copy, and then empties it.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,9 +11,9 @@ use super::{Home, HomeHost, NEVER, State};
 use crate::revocations::{HomeRecord, Loss, NAMES, REVOCATIONS};
 use crate::store::{Result, Store, View};
 
-/// Nothing announces that a disk works again.
+/// How soon failed work is tried again. Nothing announces that a disk works again, so maintenance has to poll.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// It is emptied once that frees this part of its room, which bounds what a start reads.
+/// The WAL is emptied once that would free one part in so many of its room. This bounds what a start reads.
 const EMPTIED_AT: u64 = 16;
 
 impl Home {
@@ -21,7 +21,7 @@ impl Home {
         self.is_behind.load(Ordering::Relaxed)
     }
 
-    /// The uptime at which maintenance is to look at the home again, although nothing has changed.
+    /// The uptime at which maintenance is to look at the WAL again, even if nothing has changed.
     pub(crate) fn check_at(&self) -> Option<Duration> {
         Some(self.due_at.load(Ordering::Relaxed)).filter(|at| *at != NEVER).map(Duration::from_secs)
     }
@@ -34,19 +34,19 @@ impl Home {
         self.due_at.store(0, Ordering::Relaxed);
     }
 
-    /// The next maintenance mends what this finds.
+    /// Reads the WAL's files in search of damage. The next maintenance mends what this finds.
     pub(crate) fn scrub(&self) {
         self.state.lock().copies.scrub();
-        // A subtree may stand for keys that have been revoked since.
+        // A cached subtree may stand for keys that have been revoked since.
         *self.places.lock() = None;
         self.mend_soon();
     }
 
-    /// Returns whether it got anywhere. A disk that still takes nothing is no error: it is tried again.
+    /// Returns whether it made progress. A disk that still takes no write is not an error, and is tried again later.
     pub fn maintain(&self, host: &impl HomeHost) -> bool {
         let is_due = self.due_at.swap(NEVER, Ordering::Relaxed) != NEVER;
         let applied_in = self.applied_in.load(Ordering::Acquire);
-        // A file that is behind is mended whatever the state of the store.
+        // A file that lacks records is mended whatever the state of the store.
         let is_mended = !is_due || self.mend(host.store());
         let has_unapplied = is_due && !self.unapplied.lock().is_empty();
         let applied = self.apply_and(host, if has_unapplied { Retry::Unapplied } else { Retry::Nothing });
@@ -59,7 +59,7 @@ impl Home {
         if is_due || is_behind {
             self.is_behind.store(is_behind, Ordering::Relaxed);
         }
-        // Names are nowhere else, so a file that is removed must not stay so for long.
+        // The names exist nowhere else, so a WAL file that somebody removes must be written again soon.
         if is_behind || (is_due && !(self.doubts().is_empty() && self.is_whole.load(Ordering::Acquire))) {
             let retry_at = (self.clock.uptime() + RETRY_AFTER).as_secs();
             self.due_at.fetch_min(retry_at, Ordering::Relaxed);
@@ -75,20 +75,21 @@ impl Home {
         is_mended
     }
 
-    /// Returns whether nothing is left to do.
+    /// Copies the WAL's revocations to the log and the second copy, and empties the WAL if that is due. Returns whether
+    /// nothing is left to do.
     fn drain(&self, host: &impl HomeHost) -> Result<bool> {
         let store = host.store();
         let _turn = self.applying.lock();
         let (is_low, state) = (store.is_low_on_space(), self.state.lock());
         let contents = &state.contents;
-        // The home's shares are those of the disk's reserve too, and emptying renews them. So there it takes more than
-        // the third that is one region's share.
+        // The WAL's shares also ration the disk's reserve, and emptying the WAL renews them. So on a nearly full disk,
+        // emptying takes more than a third of the room, which is one region's share.
         let is_fair = !is_low || contents.charged() > contents.room(REVOCATIONS) / 8 * 3;
         let (records, is_due) = (contents.records().to_vec(), is_worth_emptying(contents) && is_fair);
         let least = contents.room(REVOCATIONS) / EMPTIED_AT / 2;
         let is_any_ahead = !self.ahead().is_empty();
         drop(state);
-        // It waits for a commit that has brought some home, and has yet to put them in force.
+        // This waits for any commit that has put revocations in the WAL, and has yet to put them in force.
         let view = store.settled_view()?;
         let may_wait = !is_due && self.is_whole.load(Ordering::Acquire) && is_low;
         if may_wait && has_only_orphans(&view)? {
@@ -118,7 +119,8 @@ impl Home {
         Ok(self.save(state) + state.copies.unread() == state.copies.len() && has_all)
     }
 
-    /// `None` if it is not worth a rewrite: that frees less than `least` bytes of revocations, and some names are needed.
+    /// The records that must stay when the WAL is emptied. `None` if a rewrite is not worth it, because it would free
+    /// less than `least` bytes of revocations, and some names are still needed.
     fn what_must_stay(
         &self,
         host: &impl HomeHost,
@@ -147,7 +149,7 @@ impl Home {
         (are_settled || frees_enough).then(|| [staying, merged_names(&names, name_stays)].concat())
     }
 
-    /// Leaves the home only `records`.
+    /// Rewrites the WAL so that it holds only `records`.
     pub(super) fn rewrite(&self, state: &mut State, records: Vec<HomeRecord>) -> Result<()> {
         let are_whole = self.save(state) == state.copies.len();
         state.contents.replace(records);
@@ -158,7 +160,8 @@ impl Home {
         rewritten
     }
 
-    /// The operator has handed in again all that the names, the alarm and an unreadable file stand for.
+    /// Ends the alarm. The operator has handed in again all the revocations that the names, the alarm and any
+    /// unreadable file stand for.
     pub(crate) fn clear_alarm(&self) -> Result<()> {
         let (_turn, state) = (self.applying.lock(), &mut *self.state.lock());
         let is_unreadable = self.read(state).is_err();
@@ -179,8 +182,8 @@ pub(super) fn is_worth_emptying(contents: &Contents) -> bool {
     contents.used(REVOCATIONS) > contents.room(REVOCATIONS) / EMPTIED_AT
 }
 
-/// Whether the log's tail has only revocations of keys with no live enrollment. Those may be a revoked thief's, and are no
-/// reason to use the disk's reserve.
+/// Whether the log's tail has only unattached revocations. Those may be a revoked thief's, and are no reason to use the
+/// disk's reserve.
 pub(in crate::revocations) fn has_only_orphans(view: &View) -> Result<bool> {
     let durable_end = view.durable_end();
     for record in view.records_from(durable_end) {

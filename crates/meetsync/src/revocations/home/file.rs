@@ -1,9 +1,10 @@
-//! One of the two files of the **home**. `ingest/home/` decides what goes in them.
+//! One of the two files of the revocation write-ahead log (the WAL). The other modules of this folder decide what goes
+//! in them.
 //!
-//! Its first sector has the [`Label`], twice, and after a failed sync the names of the keys whose records may be lost.
-//! Records with their own checksums follow, and then zeros, which hold the room, so a
-//! full disk does not stop it. It is valid at any length. The records are a set: their order means nothing, and one that
-//! comes back after a crash does no harm.
+//! The file's first sector has the [`Label`], twice. After a failed sync it also has the names of the keys whose
+//! records may be lost. Records with their own checksums follow, and then zeros, which hold the file's room so that a
+//! full disk does not stop it. The file is valid at any length. The records are a set: their order means nothing, and a
+//! record that comes back after a crash does no harm.
 
 use std::collections::HashSet;
 use std::io::ErrorKind;
@@ -21,31 +22,32 @@ use crate::store::{Position, Result, StoreError, files};
 
 const FIRST_RECORD: u64 = 4096;
 const LABEL_BYTES: usize = 64;
-/// So many zeros end the records.
+/// A chunk of this many zeros ends the records.
 const CHUNK_BYTES: usize = 16 << 10;
 const SECTOR_BYTES: usize = 512;
 const BLOCK_BYTES: u64 = 4096;
-/// Each failed read of a dying disk can take seconds.
+/// Bounds how many bad sectors are tried, since each failed read of a dying disk can take seconds.
 const MAX_BAD_SECTORS: usize = 24;
 const MAX_RECORD_BYTES: usize = 2048;
 const LENGTH_BYTES: usize = size_of::<u16>();
-/// Just above the disk's reserve, it allocates only this part of its room ahead. That holds one team's share.
+/// On a disk that is just above its reserve, the file preallocates only one part in so many of its room. That holds one
+/// team's share.
 const TIGHT_PART: u64 = 8;
 
-/// The first bytes of a key.
+/// The **name** of a key: its first bytes.
 pub type Name = [u8; 8];
 
-/// The two kinds of record, which are counted apart.
+/// The two kinds of record, which are counted separately.
 pub const REVOCATIONS: usize = 0;
 pub const NAMES: usize = 1;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Label {
     pub loss: Loss,
-    /// Counts the rewrites. The records of a file from before one are no stand-in for those that are needed.
+    /// Counts the rewrites. The records in a file of an earlier edition cannot stand in for those that are needed.
     pub edition: u32,
-    /// How many records of each kind must be found, since the log cannot stand in for them. It is written after they
-    /// are synced, or that has failed, so a torn write is no loss.
+    /// How many records of each kind must be found, since the log cannot stand in for them. The count is written after
+    /// the records are synced, or after that sync has failed, so a torn write does not count as a loss.
     pub needed: [usize; 2],
 }
 
@@ -54,13 +56,13 @@ impl Label {
         twice(&(self, extent))
     }
 
-    /// With no names behind it.
+    /// The file's first sector, with no names behind the label.
     fn to_sector(self, extent: Extent) -> Vec<u8> {
         sector(self.to_bytes(extent), &[])
     }
 
-    /// It needs fewer records if `names` are the very ones that were written in their stead. One of release 0.2.0 has no
-    /// extent, and counts the whole file.
+    /// Decodes a label. It needs fewer records if `names` are the very names that were written in place of those
+    /// records. A label of release 0.2.0 has no extent, and counts the whole file.
     fn from_bytes(bytes: &[u8], names: &[HomeRecord]) -> Option<(Self, Extent)> {
         if let Some(((label, extent, named), _)) = unframe::<(Self, Extent, Named)>(bytes)
             && named.digest == digest(names)
@@ -72,7 +74,8 @@ impl Label {
     }
 }
 
-/// A label is written in place. A write that is cut short spoils one of the two at most, and so does a flipped bit.
+/// A label is overwritten in place, so it is stored twice. A write that is cut short spoils at most one of the two, and
+/// so does a flipped bit.
 fn twice(label: &impl Serialize) -> Vec<u8> {
     let mut bytes = frame(label);
     bytes.resize(LABEL_BYTES, 0);
@@ -85,7 +88,7 @@ fn sector(mut labels: Vec<u8>, names: &[HomeRecord]) -> Vec<u8> {
     labels
 }
 
-/// What a label counts without the records whose names are behind it.
+/// A label's counts without the records for which names were written behind the label.
 #[derive(Serialize, Deserialize)]
 struct Named {
     digest: [u8; 4],
@@ -97,11 +100,11 @@ fn digest(names: &[HomeRecord]) -> [u8; 4] {
     blake3::hash(&names.iter().flat_map(HomeRecord::to_bytes).collect_vec()).as_bytes().as_chunks().0[0]
 }
 
-/// Which records of its own file a label has counted, so that no other can make up for one that is lost.
+/// Which records of its own file a label has counted, so that no other record can make up for one that is lost.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Extent {
     end: u64,
-    /// The log and the second copy had the `stored` revocations that lie before this.
+    /// The log and the second copy had the `stored` revocations that lie before this offset.
     stored_end: u64,
     stored: usize,
 }
@@ -112,14 +115,14 @@ impl Extent {
     }
 }
 
-/// Revocations are gone, and not even their keys are known.
+/// Whether revocations have been lost, such that not even their keys are known.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The store has yet to note that it must catch up again.
+    /// The store has yet to record that it must catch up again.
     pub is_new: bool,
-    /// Catching up is not enough. The device answers nothing until the operator speaks.
+    /// Catching up is not enough. The device answers nothing until the operator has handed the revocations in again.
     pub is_alarm: bool,
-    /// Not yet: the log alone has some. That becomes the alarm if the store is lost.
+    /// Nothing is lost yet, but only the log has some revocations. That becomes the alarm if the store is lost.
     pub is_uncopied: bool,
 }
 
@@ -131,30 +134,31 @@ impl std::ops::BitOrAssign for Loss {
     }
 }
 
-/// Each position is where the durable log then ended. A shorter log is an old one.
+/// How a record got into the WAL. Each position is where the durable log ended at that time, so a shorter log is an old
+/// one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Origin {
-    /// The operator handed it in, and the store failed.
+    /// The operator handed the revocation in, and the store failed to take it.
     Operator,
-    /// It was committed, and may have been acknowledged.
+    /// The revocation was committed, and may have been acknowledged.
     Committed(Position),
-    /// It is to be stored as quiet.
+    /// The revocation is to be stored as quiet.
     Quiet(Position),
-    /// The store has a use for it, or for any other revocation of its key.
+    /// The store needs this revocation, or any other of the same key.
     Judged(Position),
-    /// A peer brought it while the store could not be read.
+    /// A peer brought the revocation while the store could not be read.
     Unjudged,
-    /// The same, and it takes the store to unpack it.
+    /// As `Unjudged`, but the record is still packed, and unpacking it needs the store.
     Announcement,
     Datagram,
     /// The names of keys whose revocations had no room.
     Names {
         are_judged: bool,
     },
-    /// As `Unjudged`, and as names that are not judged, with the peer that is charged for the room.
+    /// As `Unjudged`, and as `Names` that are not judged, together with the peer that is charged for the room.
     Carried(Carrier),
     CarriedNames(Carrier),
-    /// As `Quiet`, and it came before any enrollment of its key. It is new in format 16.
+    /// As `Quiet`, for a revocation that came before any enrollment of its key. This is new in format 16.
     QuietAndUnenrolled(Position),
 }
 
@@ -181,12 +185,12 @@ impl HomeRecord {
         }
     }
 
-    /// Whether no other revocation of its key will do.
+    /// Whether the store needs this very revocation, so that no other revocation of the same key will do.
     pub fn is_exact(&self) -> bool {
         matches!(self.origin, Origin::Operator | Origin::Committed(_))
     }
 
-    /// Whether it counts only once the store has its key's enrollment.
+    /// Whether the record counts only once the store has an enrollment of its key.
     pub fn is_unjudged(&self) -> bool {
         self.is_packed() || matches!(self.origin, Origin::Unjudged | Origin::Carried(_))
     }
@@ -213,7 +217,7 @@ impl HomeRecord {
         if self.kind() == NAMES { self.bytes.as_chunks().0 } else { &[] }
     }
 
-    /// What it takes in a file.
+    /// The bytes that the record takes in a file.
     pub fn size(&self) -> u64 {
         self.to_bytes().len() as u64
     }
@@ -223,7 +227,7 @@ impl HomeRecord {
     }
 }
 
-/// What stands in for `records` behind a label. `None` if that lacks the room, or one has no name.
+/// The names that stand in for `records` behind a label. `None` if they do not fit there, or if a record has no name.
 fn names_for(records: &[&HomeRecord]) -> Option<Vec<HomeRecord>> {
     let name = |record: &&HomeRecord| match record.kind() {
         NAMES => Some((*record).clone()),
@@ -236,15 +240,15 @@ fn names_for(records: &[&HomeRecord]) -> Option<Vec<HomeRecord>> {
     (bytes_of(&names) <= (SECTOR_BYTES - 2 * LABEL_BYTES) as u64).then_some(names)
 }
 
-/// All that is intact in a file, also behind damage. No signature has been checked.
+/// All that is intact in a file, even behind damage. No signature has been checked.
 #[derive(Default)]
 pub struct Reading {
     pub label: Option<Label>,
     pub records: Vec<HomeRecord>,
     pub failure: Option<StoreError>,
-    /// A read has failed that may have hidden records.
+    /// A read has failed, and may have hidden records.
     pub is_partial: bool,
-    /// The names that a failed sync has left behind the label.
+    /// The names that were written behind the label after a failed sync.
     pub unsynced: Vec<HomeRecord>,
     extent: Extent,
     /// Where each of the records ends.
@@ -261,14 +265,15 @@ impl Reading {
         self.before(self.extent.end)
     }
 
-    /// Whether it has each revocation that its label needs, but for those that the log and the second copy had.
+    /// Whether the file has each revocation that its label needs, apart from those that the log and the second copy
+    /// had.
     pub(super) fn has_all_unstored(&self) -> bool {
         let [all, stored] = [self.extent.end, self.extent.stored_end].map(|end| self.revocations_before(end));
         let found = all.saturating_sub(stored).saturating_add(self.extent.stored);
         self.label.is_some_and(|label| found >= label.needed[REVOCATIONS])
     }
 
-    /// Whether it has all the stored revocations of `extent`, and none of them again among the others.
+    /// Whether the file has all the stored revocations of `extent`, and has none of them again among its other records.
     fn has_stored_apart(&self, extent: Extent) -> bool {
         let (stored, others) = self.records.split_at(self.before(extent.stored_end).len());
         let [all, stored, others] = [&self.records[..], stored, others].map(|some| count(some, REVOCATIONS));
@@ -295,10 +300,10 @@ pub(super) fn count<'r>(records: impl IntoIterator<Item = &'r HomeRecord>, kind:
 
 #[derive(Clone, Copy, PartialEq)]
 enum Condition {
-    /// It may have the only copy of something, so nothing is written.
+    /// The file may have the only copy of a record, so nothing is written to it.
     Unread,
     Sound,
-    /// It is to be made anew.
+    /// The file is to be created anew.
     Spoilt,
 }
 
@@ -306,7 +311,7 @@ pub(super) struct Loan {
     file: Arc<dyn File>,
     keeps: u64,
     pub frees: u64,
-    /// How far the disk is in its reserve. Two files on one volume have the same.
+    /// By how much the disk's free space is below its reserve. Two files on one volume have the same figure.
     pub shortfall: u64,
 }
 
@@ -319,20 +324,20 @@ impl Loan {
 pub struct HomeFile {
     disk: Arc<dyn Disk>,
     name: String,
-    /// Its length, with all its zeros.
+    /// The file's full length, with all its zeros.
     size: u64,
-    /// The free bytes below which the disk takes only revocations.
+    /// With fewer free bytes than this, the disk takes only revocations.
     reserve: u64,
-    /// There is no other file. So it has each record twice, against a flipped bit, and its label is synced.
+    /// The WAL has no second file. So this one has each record twice, against a flipped bit, and its label is synced.
     is_alone: bool,
-    /// For when the process has no descriptor left.
+    /// The open file is kept, in case the process has no descriptor left when it is next needed.
     handle: Option<Arc<dyn File>>,
     condition: Condition,
-    /// `None` if it must be written again.
+    /// The label that is on disk. `None` if it must be written again.
     label: Option<(Label, Extent)>,
-    /// That of all its records.
+    /// The extent of all the file's records.
     extent: Extent,
-    /// It has so many of the home's records from the first on, and those that were `found`.
+    /// The file has the first `saved` of the WAL's records, and those that were `found` in it.
     saved: usize,
     found: HashSet<HomeRecord>,
 }
@@ -368,7 +373,7 @@ impl HomeFile {
         Self { reserve, ..self }
     }
 
-    /// Gives the file `name` of `to` the records and the losses of the one on `from`.
+    /// Adds to the file `name` on `to` the records and the losses of the file of that name on `from`.
     pub(in crate::revocations) fn unite(name: &str, from: &dyn Disk, to: Arc<dyn Disk>) -> Result<()> {
         let read = |disk: &dyn Disk| -> Result<(Label, Reading)> {
             let (mut reading, ..) = read_file(&*files::open(disk, name)?);
@@ -381,7 +386,7 @@ impl HomeFile {
             united.loss |= label.loss;
             united.edition = united.edition.max(label.edition);
             for kind in [REVOCATIONS, NAMES].into_iter().filter(|kind| label.needed[*kind] > 0) {
-                // Other records are no stand-in for any that this one has lost.
+                // The other file's records cannot stand in for any that this file has lost.
                 let others = count(&all, kind) - count(reading.counted(), kind);
                 let needed = label.needed[kind].saturating_add(others);
                 united.needed[kind] = united.needed[kind].max(needed);
@@ -391,7 +396,7 @@ impl HomeFile {
         if united == *label && all.len() == reading.all().unique().count() {
             return Ok(());
         }
-        // Maintenance gives it its room.
+        // Maintenance will preallocate the file's room.
         Self::named(to, name.into(), 0, false).create(united, &all)
     }
 
@@ -403,12 +408,12 @@ impl HomeFile {
         self.condition != Condition::Unread
     }
 
-    /// Nothing that it alone may have is needed, so the next save replaces it.
+    /// Lets the next save replace the file. Call it once nothing is needed that only this file may have.
     pub fn give_up(&mut self) {
         self.condition = Condition::Spoilt;
     }
 
-    /// A file that is not there is empty. After a failure its condition is as it was.
+    /// Reads the file. One that is not there counts as empty. After a failed read, its condition is unchanged.
     pub fn read(&mut self) -> Reading {
         let file = match self.disk.open(&self.name) {
             Ok(file) => file,
@@ -423,7 +428,7 @@ impl HomeFile {
         let (reading, labels, bytes) = read_file(&*file);
         self.extent.end = self.extent.end.max(FIRST_RECORD + bytes.len() as u64);
         if reading.failure.is_none() {
-            // A process that was killed may have left them in the page cache alone.
+            // A process that was killed may have left the records only in the page cache.
             let is_durable =
                 bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
             self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
@@ -434,7 +439,7 @@ impl HomeFile {
                 if self.is_read() { self.extent } else { reading.extent },
                 FIRST_RECORD + bytes.len() as u64,
             );
-            // A stored record that is lost, or may be, will be added again, among the others.
+            // A stored record that is lost, or may be lost, will be added again, among the records that are not stored.
             let has_stored = is_durable && known.stored_end <= end && reading.has_stored_apart(known);
             self.extent = if has_stored { Extent { end, ..known } } else { Extent::up_to(end) };
             self.saved = 0;
@@ -447,14 +452,14 @@ impl HomeFile {
         all.iter().skip(self.saved).any(|record| !self.found.contains(record))
     }
 
-    /// The log and the second copy have the revocations in `all`.
+    /// Records that the log and the second copy have the revocations in `all`.
     pub(super) fn note_stored(&mut self, all: &[HomeRecord], revocations: usize) {
         if !self.may_lack_some(all) {
             (self.extent.stored_end, self.extent.stored) = (self.extent.end, revocations);
         }
     }
 
-    /// Adds what it lacks of `all`, with one sync.
+    /// Adds to the file the records of `all` that it lacks, with one sync.
     pub fn save(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
         match self.save_once(label, all) {
             // A file system that copies on write has no use for the zeros, and needs their room.
@@ -463,7 +468,7 @@ impl HomeFile {
         }
     }
 
-    /// As [`Self::save`], but a file that takes no write is replaced, and a short one gets its room back.
+    /// As [`Self::save`], but a file that takes no write is replaced, and a truncated file gets its room back.
     pub fn mend(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
         match self.save(label, all) {
             Err(StoreError::Io(_)) if self.condition == Condition::Sound => self.create(label, all),
@@ -471,23 +476,24 @@ impl HomeFile {
         }
     }
 
-    /// Fails if the disk lacks the room.
+    /// Preallocates the file's room by writing zeros. It fails if the disk lacks the space.
     pub fn pad(&self) -> Result<()> {
         let file = self.handle.as_ref().filter(|_| self.condition == Condition::Sound);
         let file = file.ok_or(StoreError::Full)?;
         let size = file.size()?;
-        // It has been alone, as while a store is provisioned, and so has twice the room.
+        // The file has been the WAL's only one, as while a store is provisioned, and so has twice the room.
         if size == 2 * self.size - FIRST_RECORD && self.extent.end == FIRST_RECORD {
             _ = file.truncate(self.size);
         }
         if size >= self.size {
             return Ok(());
         }
-        // A disk in its reserve stops the answers, so the zeros alone must not bring it there.
+        // A disk that is down to its reserve stops the answers, so the zeros alone must not bring it there.
         let free = self.disk.free_bytes()?;
         let is_tight =
             free.checked_sub(self.reserve).is_some_and(|spare| spare < self.size - size + self.size / 4);
-        // The rest is only borrowed if it is taken from the reserve. The length shows that, also to a later start.
+        // Room that is taken from the reserve is only borrowed. A length of one byte less shows that, also to a later
+        // start.
         let (borrowed, part) = (self.size - 1, self.size / TIGHT_PART);
         let borrows = free < self.reserve && size >= part;
         let wanted = if is_tight {
@@ -505,7 +511,7 @@ impl HomeFile {
         if wanted < self.size { Err(StoreError::Full) } else { Ok(()) }
     }
 
-    /// The zeros that it has borrowed from the disk's reserve.
+    /// The zeros that the file has borrowed from the disk's reserve.
     pub(super) fn loan(&self) -> Option<Loan> {
         let file = self.handle.clone().filter(|_| self.condition == Condition::Sound)?;
         let size = file.size().ok().filter(|size| *size == self.size - 1)?;
@@ -515,7 +521,8 @@ impl HomeFile {
         Some(Loan { file, keeps, frees: frees.min(size - keeps), shortfall })
     }
 
-    /// Leaves it only `all`. Unless `in_place`, a crash leaves the old records or the new.
+    /// Rewrites the file so that it holds only `all`. Unless that is done `in_place`, a crash leaves the old records or
+    /// the new.
     pub fn rewrite(&mut self, label: Label, all: &[HomeRecord], in_place: bool) -> Result<()> {
         let file = self.open();
         self.give_up();
@@ -545,8 +552,8 @@ impl HomeFile {
             file.write_at(&bytes, self.extent.end)?;
         }
         if has_new_loss || !bytes.is_empty() {
-            // A failed sync may drop the records, so they are written again. If only the label lands even then, the next
-            // start doubts their keys, or else sees that they are lost.
+            // A failed sync may drop the records, so they are written again. If only the label reaches the disk even
+            // then, the next start treats their revocations as unstored, or else sees that they are lost.
             file.sync().inspect_err(|_| {
                 _ = file.write_at(&bytes, self.extent.end);
                 let needed = [REVOCATIONS, NAMES]
@@ -567,7 +574,7 @@ impl HomeFile {
         if self.is_only_evidence(label) { Ok(labelled?) } else { Ok(()) }
     }
 
-    /// Whether nothing but this label would show that its records are lost.
+    /// Whether only this label would show that the file's records are lost.
     fn is_only_evidence(&self, label: Label) -> bool {
         self.is_alone && label.needed != [0; 2]
     }
@@ -590,7 +597,8 @@ impl HomeFile {
         (self.saved, self.found) = (all.len(), HashSet::new());
     }
 
-    /// By its name, since it may have been removed or cut short. `None` if it must be made anew.
+    /// Opens the file again by its name, since it may have been removed or truncated. `None` if it must be created
+    /// anew.
     fn open(&mut self) -> Result<Option<Arc<dyn File>>> {
         if !self.is_read() {
             return Err(std::io::Error::other("a file of revocations cannot be read").into());
@@ -633,7 +641,7 @@ impl HomeFile {
     }
 }
 
-/// Also returns the bytes of its labels and of its records.
+/// Reads a file, and also returns the bytes of its labels and of its records.
 fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
     let mut reading = Reading::default();
     let labels = files::read(file, 0, SECTOR_BYTES).unwrap_or_else(|error| {
@@ -680,8 +688,9 @@ fn read_records(file: &dyn File, reading: &mut Reading) -> Vec<u8> {
     bytes
 }
 
-/// Each with the place where it ends. A flipped bit in a record that follows an intact one, or comes first, is corrected
-/// in `bytes`: while the other folder takes no write, this file has the only copy.
+/// The records in `bytes`, each with the offset at which it ends. A flipped bit is corrected in `bytes` if its record
+/// comes first or follows an intact one. That matters because this file has the only copy while the other folder takes
+/// no write.
 fn records_in(bytes: &mut [u8]) -> Vec<(HomeRecord, usize)> {
     let (mut records, mut from) = (Vec::new(), 0);
     loop {
@@ -700,7 +709,8 @@ fn first_record(bytes: &[u8]) -> Option<(HomeRecord, usize)> {
     Some((HomeRecord { origin, bytes: bytes.into() }, len))
 }
 
-/// Tries each bit against the record's checksum. The bit lies in the length, or else within what the length says.
+/// Corrects one flipped bit, by trying each bit against the record's checksum. The bit lies either in the record's
+/// length, or within the bytes that the length covers.
 fn correct_first_record(bytes: &mut [u8]) -> Option<(HomeRecord, usize)> {
     let suspects = frame_len(bytes).unwrap_or(LENGTH_BYTES).min(bytes.len());
     itertools::iproduct!(0..suspects, 0..u8::BITS).find_map(|(offset, bit)| {

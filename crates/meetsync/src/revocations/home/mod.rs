@@ -1,12 +1,14 @@
-//! The **home**: the one place where a revocation waits until both the log and the second copy have it.
+//! The **revocation write-ahead log** (the **WAL**): where a revocation waits until both the log and the second copy
+//! have it.
 //!
-//! It is a file in each of the two folders (`copies`), with room allocated ahead and shared down the tree (`contents`).
-//! What is durable there (`keeping`) is put in force in memory (`applying`), so it is in the index and the sums although
-//! the log may be full. While the commit lock is held up, it counts even before that (`ahead`). Maintenance has the log follow, and empties the home (`draining`).
+//! The WAL is a file in each of the two folders (`copies`). Its room is preallocated, and shared down the tree
+//! (`contents`). A revocation that is durable there (`keeping`) is put in force in memory (`applying`), so it is in the
+//! index and the sums even if the log is full. While another writer holds the commit lock, the revocation counts even
+//! before that (`ahead`). Maintenance copies the WAL's revocations to the log, and empties the WAL (`draining`).
 //!
-//! Of a revocation that has no room it keeps the key's name. Such a key is doubted (`doubts`), and so is one whose
-//! revocation the store cannot take. A device is **well** once every key in its home is revoked or doubted. Until then it
-//! answers nothing. `journal/decisions/home.md` has the reasons.
+//! If a revocation has no room, the WAL keeps only its key's name. Such a revocation is **unstored** (`doubts`), and so
+//! is one that the store cannot take. A device is **well** once each revocation in its WAL is either in force or known
+//! to be unstored. Until then the device answers nothing. `journal/decisions/home.md` has the reasons.
 
 mod ahead;
 mod applying;
@@ -39,10 +41,10 @@ pub(super) use draining::has_only_orphans;
 
 const NEVER: u64 = u64::MAX;
 
-/// The revocations in a record, as far as the store has the enrollments that it names.
+/// Unpacks the revocations in a record, as far as the store has the enrollments that the record names.
 pub type Unpack = fn(&View, &HomeRecord) -> Result<Vec<Fact>>;
 
-/// All that the home needs from the rest of the device.
+/// All that the WAL needs from the rest of the device.
 pub(crate) trait HomeHost {
     fn store(&self) -> &Store;
     fn seals(&self) -> &Seals;
@@ -50,11 +52,11 @@ pub(crate) trait HomeHost {
     fn verify(&self, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>>;
     /// As [`Unpack`].
     fn unpack(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>>;
-    /// Puts in force some revocations, of whose records the home has so many durable `copies`.
+    /// Puts some revocations in force. The WAL has that many durable `copies` of their records.
     fn commit_records(&self, revocations: &[(Fact, HomeRecord)], copies: usize) -> Result<()>;
-    /// Fails while an earlier release's files may have revocations that the home lacks.
+    /// Fails while an earlier release's files may have revocations that the WAL lacks.
     fn check_migrated(&self) -> Result<()>;
-    /// Has the second copy follow the store, as far as it can.
+    /// Copies the store's new revocations to the second copy, as far as that is possible.
     fn copy_new_revocations(&self);
     /// Whether the second copy has every revocation of `view`.
     fn is_copied(&self, view: &View) -> Result<bool>;
@@ -64,21 +66,21 @@ pub(crate) struct Home {
     clock: Arc<dyn Clock>,
     /// Whether the files are synced side by side.
     may_spawn: bool,
-    /// Never held while the store is read or written.
+    /// This lock is never held while the store is read or written.
     state: Mutex<State>,
-    /// Held while records are put in force, or are let go. It is taken before the store's lock.
+    /// This lock is held while records are put in force or dropped. It is taken before the store's lock.
     applying: Mutex<()>,
-    // Questions read the rest, and must not wait for a sync.
+    // Questions read the fields below, and must not wait for a sync.
     is_alarm: AtomicBool,
     /// Every file has all the records.
     is_whole: AtomicBool,
     doubts: Mutex<Doubts>,
-    /// It grows only while `state` is held.
+    /// This list grows only while `state` is locked.
     ahead: Mutex<Ahead>,
     places: Mutex<Option<Places>>,
-    /// What the store could not take, each with the record that has it.
+    /// The revocations that the store could not take, each with its record in the WAL.
     unapplied: Mutex<Vec<(Fact, HomeRecord)>>,
-    /// The generation of the store that has all that the home does, but for those.
+    /// The generation of the store that has all the WAL's revocations, apart from the `unapplied` ones.
     applied_in: AtomicU64,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
@@ -125,13 +127,14 @@ impl Home {
         }
     }
 
-    /// The store may lack these, so the device is not well until it has been given them.
+    /// Records that the store may lack the `new` records. The device is not well until the store has been given them.
     fn fall_ill(&self, state: &mut State, new: impl IntoIterator<Item = HomeRecord>) {
         state.new.extend(new);
         self.applied_in.store(NEVER, Ordering::Release);
     }
 
-    /// Reads the files that have not been read. It fails while one that cannot be may have the only copy of something.
+    /// Reads the files that have not been read yet. It fails while an unreadable file may have the only copy of a
+    /// record.
     fn read(&self, state: &mut State) -> Result<()> {
         let count = state.contents.records().len();
         let read = state.copies.read(&mut state.contents, self.clock.uptime());
@@ -150,7 +153,7 @@ impl Home {
         self.save_in(state, |jobs| beside(may_spawn, jobs, || ())).0
     }
 
-    /// The same, with a `round` that runs each file's job.
+    /// As [`Self::save`], with a `round` of syncs that runs each file's job.
     fn save_in<T>(&self, state: &mut State, round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
         self.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
         state.copies.count_all(&state.contents);
@@ -159,7 +162,8 @@ impl Home {
         (saved, result)
     }
 
-    /// For records that the store lacks. The caller runs the second round.
+    /// Saves records that the store lacks, in the first round of renewing the folder stamps. The caller runs the second
+    /// round.
     fn save_and_seal<T>(
         &self,
         host: &impl HomeHost,
@@ -181,42 +185,42 @@ impl Home {
         let why = "the store has yet to take some revocations that this device holds";
         match applied_in {
             Ok(generation) if view.has_revocations_of(generation) => Ok(()),
-            // That is the last step of a repair.
+            // The store is in the last step of a repair, in which it takes those revocations back.
             _ if !view.has_revocations_of(0) => Err(StoreError::Damaged(why.into())),
             _ => Err(std::io::Error::other(why).into()),
         }
     }
 
-    /// Fails unless the log, or else every file of the home, has each revocation that is in force. No revocation is
-    /// acknowledged meanwhile, since the loss of one file could take it back.
+    /// Fails unless the log, or else every file of the WAL, has each revocation that is in force. No revocation is
+    /// acknowledged while this fails, since the loss of one file could take it back.
     pub(crate) fn check_kept(&self, store: &Store) -> Result<()> {
         if self.is_whole.load(Ordering::Acquire) { Ok(()) } else { store.write_tail() }
     }
 
-    /// Whether it holds a revocation that it could not store, or not twice.
+    /// Whether the device holds a revocation that it could not store, or could not store twice.
     pub(crate) fn has_unstored(&self, store: &Store) -> bool {
         let has_unapplied = !self.unapplied.lock().is_empty();
         has_unapplied || self.check_kept(store).is_err()
     }
 
-    /// Whether revocations are gone without their names.
+    /// Whether revocations have been lost, and their keys' names too.
     pub fn is_alarm(&self) -> bool {
         self.is_alarm.load(Ordering::Acquire)
     }
 
-    /// The revocation of `key`, if the home has it and the store could not take it.
+    /// The revocation of `key`, if the WAL has it and the store could not take it.
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
         self.doubts().first_on(&[*key])?;
         let unapplied = self.unapplied.lock();
         unapplied.iter().map(|(fact, _)| fact).find(|fact| fact.revoked_key() == Some(*key)).cloned()
     }
 
-    /// The whole revocations of doubted keys, latest first.
+    /// The unstored revocations that the WAL has in full, the latest first.
     pub fn unapplied_revocations(&self, most: usize) -> Vec<Fact> {
         self.unapplied.lock().iter().rev().take(most).map(|(fact, _)| fact.clone()).collect()
     }
 
-    /// For a device that is not well to hand on: the operator's first, and then the latest.
+    /// The revocations that a device hands on while it is not well: the operator's first, and then the latest.
     pub(crate) fn latest_revocations(&self, most: usize) -> Vec<Fact> {
         let state = &mut *self.state.lock();
         _ = self.read(state);

@@ -1,14 +1,15 @@
-//! A **seal** is a small file that shows whether its folder can have been put back to an earlier time.
+//! A **folder stamp** is a small file that shows whether its folder may have been restored to an earlier state.
 //!
-//! It holds its own [birthmark](crate::platform::File::birthmark). Restoring a backup makes a new file, or writes an
-//! earlier seal's bytes into this one, and either way they no longer match. An image of the whole file system keeps
-//! the birthmark, but not the [mount](crate::platform::Disk::mount).
+//! The stamp holds its own [birthmark](crate::platform::File::birthmark). Restoring a backup either makes a new file,
+//! or writes an earlier stamp's bytes into this one. Either way, the file and its contents no longer match. An image of
+//! the whole file system keeps the birthmark, but not the [mount](crate::platform::Disk::mount).
 //!
-//! Where files have no time of birth, a later seal can get the birthmark of the one in the backup. So the seal beside
-//! the second copy also holds the [change time](crate::platform::File::change_time) of the store's.
+//! Where files have no time of birth, a later stamp can get the birthmark of the one in the backup. So the stamp beside
+//! the second copy also holds the [change time](crate::platform::File::change_time) of the store's stamp.
 //!
-//! On a disk with no room, a **hollow** seal takes its place: a file with no data, whose length is derived from its
-//! birthmark, so that a copy of it shows as one. A second such file says in which mount the store was vouched for.
+//! On a disk with no room, a **hollow** stamp takes the usual one's place. That is a file with no data, whose length is
+//! derived from its birthmark, so that a copy of it can be recognised. A second such file says in which mount the store
+//! was vouched for.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -19,35 +20,37 @@ use serde::{Deserialize, Serialize};
 use crate::platform::{Disk, File, SEAL};
 use crate::store::{Result, StoreError, Subtree, files, unless_damaged};
 
-/// Any other seal is shorter.
+/// The lengths of hollow stamps. Any other stamp is shorter.
 const HOLLOW_SIZES: Range<u64> = 4 << 10..256 << 10;
-/// Beside a hollow seal, a file whose length is derived from that seal's birthmark and its `vouched_in`. The seal's own
-/// length cannot say that, or a boot would make it look like a copy.
+/// A file beside a hollow stamp, whose length is derived from that stamp's birthmark and its `vouched_in`. The stamp's
+/// own length cannot hold the mount, or a boot would make the stamp look like a copy.
 const HOLLOW_MOUNT: &str = "seal-mount";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
-    /// Beside the store: the mount in which it was last known not to be an old image.
+    /// In the store's stamp: the mount in which the store was last known not to be an old image.
     pub vouched_in: Option<Vec<u8>>,
-    /// Beside the second copy: it has held all the revocations of a device that needed no confirming.
+    /// In the second copy's stamp: that copy has held all the revocations of a device that needed no confirming.
     pub remembers: bool,
-    /// Beside the second copy: it has held only what a fresh key does that has never caught up.
+    /// In the second copy's stamp: that copy belongs to a device with a fresh key that has never caught up.
     pub has_heard_nobody: bool,
-    /// Beside both: the keys whose thief could be the source of all that a fresh key has heard.
+    /// In both stamps: the keys whose thief could be the source of all that a device with a fresh key has heard.
     pub repeats: Subtree,
-    /// Beside the store: the chain of the key whose snapshot or bundle it has caught up from, until a second word.
+    /// In the store's stamp: the chain of the key from whose snapshot or bundle the store has caught up. It stays until
+    /// the device has had an independent witness.
     pub provided_by: Subtree,
-    /// Beside the second copy: the change time that the store's seal had, or all its [identity](Self::identity) if the
-    /// second copy is never restored. It comes last in the file, and may be missing.
+    /// In the second copy's stamp: the change time that the store's stamp had, or its whole [identity](Self::identity)
+    /// if the second copy is never restored. It comes last in the file, and may be missing.
     #[serde(skip)]
     pub follows: Vec<u8>,
 }
 
-/// The folder is a copy.
+/// The stamp does not match its file, so the folder is a copy.
 pub struct Broken;
 
 impl Seal {
-    /// One that is missing or damaged is blank: it vouches for nothing, and shows no loss either.
+    /// Reads the stamp on `disk`. One that is missing or damaged is blank: it vouches for nothing, and shows no loss
+    /// either.
     pub fn read(disk: &dyn Disk) -> Result<Result<Self, Broken>> {
         let Some(file) = unless_damaged(files::open(disk, SEAL))? else { return Ok(Ok(Self::default())) };
         let (birthmark, size) = (file.birthmark()?, file.size()?);
@@ -70,18 +73,18 @@ impl Seal {
         })
     }
 
-    /// That of the seal on `disk`, if it needs one.
+    /// The change time of the stamp on `disk`, if its file system needs that to tell stamps apart.
     pub fn change_time(disk: &dyn Disk) -> Option<Vec<u8>> {
         disk.open(SEAL).and_then(|file| file.change_time()).ok()?
     }
 
-    /// Tells the seal on `disk` from every earlier and later one. It begins with the change time.
+    /// Tells the stamp on `disk` from every earlier and later one. It begins with the change time.
     pub fn identity(disk: &dyn Disk) -> Option<Vec<u8>> {
         let file = disk.open(SEAL).ok()?;
         Some([file.change_time().ok()?.unwrap_or_default(), file.birthmark().ok()??].concat())
     }
 
-    /// Whether the store has last run with this second disk, and has not been put back since.
+    /// Whether the store last ran with this second disk, and has not been restored since.
     pub fn are_of_one_run(store: &dyn Disk, second: &dyn Disk) -> bool {
         let [of_store, of_copy] = [store, second].map(|disk| Self::read(disk).ok()?.ok());
         of_store.and(of_copy).is_some_and(|of_copy| Self::identity(store) == Some(of_copy.follows))
@@ -91,7 +94,7 @@ impl Seal {
         !(self.repeats.is_empty() && self.provided_by.is_empty())
     }
 
-    /// Replaces the seal on `disk`, and returns whether that has worked.
+    /// Replaces the stamp on `disk`, and returns whether that has worked.
     pub fn renew(self, disk: Arc<dyn Disk>) -> bool {
         Replacement::begin(self, disk).in_place().retire_old()
     }
@@ -104,13 +107,14 @@ impl Seal {
         Ok(bytes.len() as u64)
     }
 
-    /// Whether a backup would hold it. On a disk without birthmarks, a new one would be just the same.
+    /// Whether the stamp must be replaced to differ from the one in a backup. On a disk without birthmarks it need not,
+    /// since a new stamp would be just the same.
     pub fn needs_renewing(disk: &dyn Disk) -> bool {
         !disk.open(SEAL).and_then(|file| file.birthmark()).is_ok_and(|birthmark| birthmark.is_none())
     }
 }
 
-/// A seal in a new file, so that no earlier backup holds the one that is in place. After a failure, the steps up to
+/// A stamp in a new file, so that no earlier backup holds the one that is in place. After a failure, the steps up to
 /// [`Self::retire_old`] do nothing.
 pub struct Replacement {
     pub seal: Seal,
@@ -136,7 +140,7 @@ impl Replacement {
         self.failure.get().is_some()
     }
 
-    /// The file that it has replaced. After a failure there is none, since its room may be needed.
+    /// The file that the new stamp has replaced. After a failure there is none, since its room may be needed.
     pub fn old_file(&self) -> Option<Arc<dyn File>> {
         self.old.as_ref().filter(|_| !self.has_failed()).map(|(_, file)| file.clone())
     }
@@ -153,7 +157,7 @@ impl Replacement {
         self.step(|_| self.disk.sync_names());
     }
 
-    /// Takes those steps one after another.
+    /// Syncs the new stamp, renames it and syncs its name, one after another.
     fn in_place(self) -> Self {
         self.sync_bytes();
         self.rename();
@@ -161,7 +165,8 @@ impl Replacement {
         self
     }
 
-    /// Returns whether the new one is in place. If not, a hollow one takes the place of the old, or else that is removed.
+    /// Invalidates the old stamp, and returns whether the new one is in place. If it is not, a hollow stamp replaces
+    /// the old one, or else the old one is removed.
     pub fn retire_old(self) -> bool {
         let (seal, disk) = (self.seal.clone(), self.disk.clone());
         let frees_room = self.old.is_some() && matches!(self.failure.get(), Some(StoreError::Full));
@@ -188,7 +193,7 @@ impl Replacement {
         if let Some((birthmark, file)) = old {
             let other = birthmark.iter().map(|byte| !byte).collect();
             let spoilt = seal.write(&*file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
-            // A hollow one has no block to write in. It vouches for nothing once it is blank.
+            // A hollow stamp has no block to write in. Once it is empty, it vouches for nothing.
             let _ = spoilt.or_else(|_| file.truncate(0));
         }
         failure.get().is_none()
@@ -203,15 +208,15 @@ impl Replacement {
     }
 }
 
-/// A backup must hold some seal, or putting it back in place would leave a later one intact.
+/// Leaves a hollow stamp. A backup must hold some stamp, or restoring it in place would leave a later stamp intact.
 ///
-/// It is renamed over the old seal, so that a kill at any step leaves one that vouches for the store.
+/// The hollow stamp is renamed over the old one, so that a kill at any step leaves a stamp that vouches for the store.
 fn leave_hollow(disk: &dyn Disk, vouched_in: Option<&[u8]>) -> std::io::Result<()> {
     let [new_seal, new_mount] = [SEAL, HOLLOW_MOUNT].map(files::temporary_name);
     let file = disk.create(&new_seal)?;
     let birthmark = file.birthmark()?.ok_or(ErrorKind::Unsupported)?;
     file.truncate(hollow_size(&birthmark))?;
-    // Where files have no time of birth, an earlier one could fit this seal. So a blank one replaces it.
+    // Where files have no time of birth, an earlier mount file could fit this stamp. So an empty file replaces it.
     let size = vouched_in.map_or(0, |mount| hollow_size(&[&birthmark, mount].concat()));
     disk.create(&new_mount)?.truncate(size)?;
     disk.rename(&new_seal, SEAL)?;
@@ -219,7 +224,7 @@ fn leave_hollow(disk: &dyn Disk, vouched_in: Option<&[u8]>) -> std::io::Result<(
     disk.sync_names()
 }
 
-/// The present mount, if the hollow seal with that `birthmark` was left in it by a store that was vouched for.
+/// The present mount, if the hollow stamp with that `birthmark` was left in it by a store that was vouched for.
 fn hollow_mount(disk: &dyn Disk, birthmark: &[u8]) -> Option<Vec<u8>> {
     // A kill may have come between the two renamings.
     let names = [files::temporary_name(HOLLOW_MOUNT), HOLLOW_MOUNT.into()];

@@ -1,4 +1,4 @@
-//! What the [seals](Seal) of the two folders say about a device's past, and when they are renewed.
+//! What the [folder stamps](Seal) of the two folders say about a device's past, and when they are renewed.
 
 pub(super) mod file;
 mod renewal;
@@ -20,13 +20,15 @@ use retrying::{OF_COPY, OF_STORE};
 use second_word::Event;
 pub use second_word::SecondWord;
 
-/// A second copy of a seal's `repeats` and `provided_by`. A full disk loses the seal whenever that is renewed, and a
-/// device without them would pass for a second word. This is written only when they change.
+/// A file with a second copy of a stamp's `repeats` and `provided_by`. A full disk loses the stamp whenever that is
+/// renewed, and a device without those keys would pass for an independent witness. This file is written only when they
+/// change.
 const SOURCES: &str = "sources";
-/// A conversion leaves the first. Releases 0.1.0 and 0.2.0 left the second where they could not decide on a doubt.
+/// Files that say that the store was confirmed by an earlier release. A conversion leaves the first. Releases 0.1.0 and
+/// 0.2.0 left the second where they could not decide whether a key was unconfirmed.
 const UPGRADE_MARKS: [&str; 2] = [Store::CONFIRMED_AGAIN, "first-chain"];
 
-/// Each method that takes a store must be given the one on `disk`.
+/// The stamps of a device's two folders. Each method that takes a store must be given the one on `disk`.
 pub struct Seals {
     disk: Arc<dyn Disk>,
     second_disk: Option<Arc<dyn Disk>>,
@@ -35,14 +37,14 @@ pub struct Seals {
     may_spawn: bool,
     writing: Mutex<Writing>,
     clock: Arc<dyn Clock>,
-    /// For each seal whose last renewal has failed, the uptime at which to try again.
+    /// For each stamp whose last renewal has failed, the uptime at which to try again.
     retry_at: Mutex<[Option<Duration>; 2]>,
     second_word: Mutex<SecondWord>,
-    /// The second copy's seal said at the start that it remembers.
+    /// At the start, the second copy's stamp had `remembers` set.
     copy_remembered: bool,
-    /// Its file was whole too, when the store was last checked against it.
+    /// In addition, the second copy's file was whole when the store was last checked against it.
     remembers: AtomicBool,
-    /// The second copy's seal said so at the start, and the store has not caught up since.
+    /// At the start, the second copy's stamp had `has_heard_nobody` set, and the store has not caught up since.
     has_heard_nobody: AtomicBool,
     repeats: Mutex<Subtree>,
 }
@@ -55,9 +57,10 @@ impl Seals {
         may_spawn: bool,
         clock: Arc<dyn Clock>,
     ) -> Self {
-        // One that cannot be read may be broken, and the renewal that follows would hide that for good.
+        // A stamp that cannot be read counts as broken. It may be, and the renewal that follows would hide that for
+        // good.
         let read = |disk: &dyn Disk| Seal::read(disk).or_else(|_| Seal::read(disk)).ok()?.ok();
-        // A device that cannot say on whose word it has caught up must do that again.
+        // A device that cannot tell from which witnesses it has caught up must catch up again.
         let with_sources = |seal: Seal| {
             if seal.has_sources() {
                 return Some(seal);
@@ -69,13 +72,14 @@ impl Seals {
         let (of_store, of_copy) = (read(&*disk).and_then(with_sources), second_disk.as_deref().map(read));
         let is_copy = of_copy.as_ref().is_some_and(|of_copy| of_copy.is_none() || of_store.is_none());
         let Seal { vouched_in, repeats, provided_by, .. } = of_store.unwrap_or_default();
-        // A second copy that speaks for a lost store must also say on whose word it was filled.
+        // A second copy that stands in for a lost store must also say from which witnesses it was filled.
         let of_copy = of_copy.flatten().unwrap_or_default();
         let repeats = if repeats.is_empty() { of_copy.repeats } else { repeats };
-        // A change of its mode or owner moves that time too, so this counts only as a boot does, and not as a copy.
+        // A change of the file's mode or owner moves the change time too. So a mismatch counts only as a boot, and not
+        // as a copy.
         let is_touched = second_disk.is_some()
             && Seal::change_time(&*disk).is_some_and(|time| !of_copy.follows.starts_with(&time));
-        // An image of the store that lacks a revocation has an earlier seal than the one that is named here.
+        // An image of the store that lacks a revocation has an earlier stamp than the one that the second stamp names.
         let is_latest = is_never_restored && Seal::identity(&*disk) == Some(of_copy.follows);
         let is_no_image = is_latest || vouched_in == disk.mount();
         let is_vouched_for = !is_copy && !is_touched && vouched_in.is_some() && is_no_image;
@@ -99,7 +103,7 @@ impl Seals {
         self.second_word.lock().clone()
     }
 
-    /// The one place where that changes. Returns the state before.
+    /// The only place where the wait for an independent witness changes its state. Returns the state before.
     fn note(&self, event: Event) -> SecondWord {
         let mut state = self.second_word.lock();
         let next = state.after(event);
@@ -127,13 +131,13 @@ impl Seals {
         self.repeats.lock().clone()
     }
 
-    /// Whether this is a fresh key that has never caught up, also in a store that it has lost since.
+    /// Whether this device has a fresh key, and has never caught up, not even in a store that it has lost since.
     pub fn has_heard_nobody(&self, store: &Store) -> bool {
         !store.is_caught_up()
             && (store.needs_no_confirming() || self.has_heard_nobody.load(Ordering::Relaxed))
     }
 
-    /// Records that `view` has caught up, but for the `doubted` keys.
+    /// Records that `view` has caught up, except that the keys in `doubted` are unconfirmed.
     pub fn mark_caught_up(&self, store: &Store, view: &View, doubted: Option<Subtree>) -> Result<()> {
         let is_first = self.has_heard_nobody(store);
         store.mark_caught_up_doubting(view, doubted)?;
@@ -145,7 +149,8 @@ impl Seals {
         Ok(())
     }
 
-    /// Called before the store is marked as caught up, which it must not be if this fails.
+    /// Sets the keys for [`Self::repeats`]. Call it before the store is marked as caught up, which must not happen if
+    /// this fails.
     pub fn set_repeats(&self, store: &Store, keys: Subtree) -> Result<()> {
         self.seal_keys(store, keys, |keys| std::mem::replace(&mut self.repeats.lock(), keys))
     }
@@ -160,30 +165,31 @@ impl Seals {
         Some(self.provided_by()).filter(|chain| !chain.is_empty()).unwrap_or_else(|| self.repeats())
     }
 
-    /// As [`Self::set_repeats`]. It begins a wait for a second word, even if an earlier one has ended.
+    /// As [`Self::set_repeats`], for the chain of a snapshot's signer. It begins a wait for an independent witness,
+    /// even if an earlier wait has ended.
     pub fn set_provided_by(&self, store: &Store, chain: Subtree) -> Result<()> {
         self.seal_keys(store, chain, |chain| self.note(Event::Provided(chain)).provided_by())
     }
 
-    /// A store of format 12 or 13 does not show whether it was put back, or who confirmed it. That may have been the thief
-    /// of a key on its own `chain`, so it waits for a second word on those.
+    /// A store of format 12 or 13 does not show whether it was restored, or who confirmed it. That may have been the
+    /// thief of a key on the device's own `chain`, so the device waits for an independent witness for those keys.
     pub fn doubt_earlier_confirmation(&self, store: &Store, chain: Subtree) -> Result<()> {
-        // A device's own key and root need no second word.
+        // A device's own key and root need no independent witness.
         if store.is_confirmed() && chain.len() > 2 {
             let sealed = self.set_provided_by(store, chain.clone());
-            // It holds even if the disk does not take it, and the next call then looks again.
+            // The wait holds even if the disk does not take the stamp, and the next call then tries again.
             self.note(Event::Provided(chain));
             sealed.and_then(|()| self.save_sources())?;
         }
         UPGRADE_MARKS.iter().try_for_each(|name| remove_if_there(store.disk(), name))
     }
 
-    /// Whether that has yet to be done.
+    /// Whether [`Self::doubt_earlier_confirmation`] has yet to be done.
     pub fn has_earlier_confirmation(&self) -> Result<bool> {
         UPGRADE_MARKS.iter().try_fold(false, |has, name| Ok(has || is_there(&*self.disk, name)?))
     }
 
-    /// `replace` puts keys into memory, and returns those that were there.
+    /// Records `keys` in both stamps. `replace` puts keys into memory, and returns those that were there.
     fn seal_keys(&self, store: &Store, keys: Subtree, replace: impl Fn(Subtree) -> Subtree) -> Result<()> {
         let writing = self.lock();
         let before = replace(keys.clone());
@@ -211,7 +217,8 @@ impl Seals {
         }
     }
 
-    /// If it fails, the file names too many keys, which costs only a meeting.
+    /// Saves the sources after some have been dropped. If that fails, the file names too many keys, which costs only a
+    /// meeting.
     fn save_fewer_sources(&self) {
         if let Err(error) = self.save_sources() {
             tracing::warn!(%error, "could not note that this device has had a second word");
@@ -228,7 +235,8 @@ impl Seals {
         self.remembers.load(Ordering::Relaxed)
     }
 
-    /// A device with a folder that is a copy has lost its past, like one that was wiped.
+    /// Checks the stamps at a start, and renews them. If a folder is a copy, the device has lost its past, like one
+    /// that was wiped.
     pub(super) fn check(
         &self,
         store: &Store,
@@ -243,7 +251,7 @@ impl Seals {
             store.mark_copied(view)?;
         }
         store.notice_other_log(view, writing.is_copy)?;
-        // The file is read through only if the store cannot speak for itself.
+        // The second copy is read through only if the store itself may have lost something.
         let remembers = !store.needs_no_confirming() && self.copy_remembered && is_copy_whole()?;
         self.remembers.store(remembers, Ordering::Relaxed);
         let was_copy = std::mem::take(&mut writing.is_copy);
@@ -257,12 +265,13 @@ impl Seals {
         Ok(())
     }
 
-    /// Changes at every start, and with every revocation. `None` if a seal cannot be told from another.
+    /// The identities of both stamps, which change at every start and with every revocation. `None` if a stamp cannot
+    /// be told from another.
     pub(crate) fn identities(&self) -> Option<[Vec<u8>; 2]> {
         Some([Seal::identity(&*self.disk)?, Seal::identity(self.second_disk.as_deref()?)?])
     }
 
-    /// Changes those, if either disk still takes a change.
+    /// Renews both stamps, and so changes their identities, if either disk still takes a change.
     pub(crate) fn renew(&self, store: &Store) {
         self.first_round(store, Vec::new(), || ());
         self.finish();
@@ -282,7 +291,8 @@ impl Seals {
         self.note_renewal(OF_STORE, self.seal_of_store().renew(self.disk.clone()));
     }
 
-    /// It must follow each renewal of the store's seal, or the next start may count as a boot.
+    /// Renews the second copy's stamp. That must follow each renewal of the store's stamp, or the next start may count
+    /// as a boot.
     fn seal_second_copy(&self, store: &Store) {
         let disk = self.second_disk.clone().filter(|_| self.need_renewing());
         self.note_renewal(OF_COPY, disk.is_none_or(|disk| self.second_seal(store).renew(disk)));

@@ -1,7 +1,8 @@
-//! Renews both seals in the two rounds of syncs that a commit makes anyway.
+//! Renews both folder stamps within the two rounds of syncs that a commit makes anyway.
 //!
-//! One round would not do. If both were replaced before either old one was spoilt, a kill would leave a backup of hard
-//! links intact. If one were spoilt before its successor's name is durable, a power loss would make its folder look like a copy.
+//! One round would not do. If both stamps were replaced before either old one was invalidated, a kill would leave a
+//! backup of hard links intact. If a stamp were invalidated before its successor's name is durable, a power loss would
+//! make its folder look like a copy.
 
 use std::sync::Arc;
 
@@ -13,20 +14,21 @@ use super::retrying::{OF_COPY, OF_STORE};
 use crate::platform::{File, Job, beside};
 use crate::store::Store;
 
-/// Locked while a seal is written.
+/// The state that is locked while a stamp is written.
 pub(super) struct Writing {
-    /// A seal was broken at the start, and the store does not yet say that it has lost its past. Until it does, no
-    /// seal is written.
+    /// A stamp was broken at the start, and the store does not yet say that it has lost its past. Until it does, no
+    /// stamp is written.
     pub is_copy: bool,
-    /// The second seal, between the two rounds.
+    /// The second folder's new stamp, between the two rounds.
     pub second: Option<Replacement>,
-    /// The store's spoilt seal, until then too. Closing it frees its block, which can wait for the disk.
+    /// The store's invalidated stamp, which is kept open between the rounds. Closing it frees its block, which can wait
+    /// for the disk.
     pub spoilt: Option<Arc<dyn File>>,
 }
 
 impl Seals {
-    /// Runs `main` and `jobs` beside the syncs that renew the store's seal. They may write a revocation: every backup that
-    /// lacks it holds an outdated seal by then.
+    /// Runs `main` and `jobs` beside the syncs that renew the store's stamp. They may write a revocation, since by then
+    /// every backup that lacks the revocation holds an outdated stamp.
     pub(in crate::revocations) fn first_round<T>(
         &self,
         store: &Store,
@@ -42,7 +44,8 @@ impl Seals {
         let second = self.second_disk.clone().map(|disk| Replacement::begin(self.second_seal(store), disk));
         let mut jobs: Vec<Job> = jobs;
         jobs.push(Box::new(|| first.sync_name()));
-        // A power loss may leave it blank, since its mount then means nothing, and the second seal shows a copy.
+        // Usually the stamp's bytes need no sync. After a power loss its mount means nothing, and the second stamp
+        // reveals a copy.
         let must_last = self.is_never_restored || first.seal.has_sources();
         if must_last || second.as_ref().is_some_and(Replacement::has_failed) {
             jobs.push(Box::new(|| first.sync_bytes()));
@@ -55,17 +58,19 @@ impl Seals {
         result
     }
 
-    /// The same for the second seal. It must follow before the revocation is acknowledged.
+    /// Runs `main` and `jobs` beside the sync that renews the second stamp. This must happen before the revocation is
+    /// acknowledged.
     pub(in crate::revocations) fn second_round<T>(&self, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
         self.finish_with(&mut self.writing.lock(), self.may_spawn, jobs, main)
     }
 
-    /// A second round with nothing else in it.
+    /// Runs a second round with no other work in it.
     pub(in crate::revocations) fn finish(&self) {
         drop(self.lock());
     }
 
-    /// No lock is held between the rounds, since listeners are called there. Whoever comes first runs the second.
+    /// Takes the lock, and first runs the second round if that is still due. No lock is held between the rounds, since
+    /// listeners are called there.
     pub(super) fn lock(&self) -> MutexGuard<'_, Writing> {
         let mut writing = self.writing.lock();
         self.finish_with(&mut writing, false, Vec::new(), || ());

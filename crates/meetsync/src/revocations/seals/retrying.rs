@@ -1,4 +1,4 @@
-//! A renewal that has failed is owed until one succeeds. Meanwhile the next start would count as a boot.
+//! Retries a failed write of a folder stamp. Until the write succeeds, a restart is treated as a reboot.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use super::Seals;
 use super::file::{Broken, Seal};
 use crate::store::Store;
 
-/// Nothing announces that a disk works again.
+/// How soon a failed write is tried again. Nothing announces that a disk works again, so maintenance has to poll.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) const OF_STORE: usize = 0;
@@ -25,14 +25,14 @@ impl Seals {
         self.retry_at.lock().iter().flatten().min().copied()
     }
 
-    /// Makes the renewals that are owed.
+    /// Renews the stamps whose last renewal has failed.
     pub(crate) fn retry(&self, store: &Store) {
         let _writing = self.lock();
         let [is_first_owed, is_second_owed] = self.retry_at.lock().map(|at| at.is_some());
         if !(is_first_owed || is_second_owed) {
             return;
         }
-        // A backup has been put back meanwhile, and the next start must see that.
+        // A broken stamp shows that a backup has been restored meanwhile, and the next start must see that.
         let mut disks = [&self.disk].into_iter().chain(&self.second_disk);
         if disks.any(|disk| matches!(Seal::read(&**disk), Ok(Err(Broken)))) {
             *self.retry_at.lock() = [None; 2];

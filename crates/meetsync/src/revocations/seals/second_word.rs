@@ -1,14 +1,16 @@
-//! Whether a device waits for a second witness, because its store may be an old image or one signer's snapshot.
+//! Whether a device waits for an **independent witness**, because its store may be an old image or one signer's
+//! snapshot.
 //!
 //! | state | [`Event::Vouched`] | [`Event::Provided`] with a chain | the same with none | the next start |
 //! | --- | --- | --- | --- | --- |
-//! | `Had` | `Had` | `AwaitedOnSnapshot` | `Had` | `Had` if the seals rule out an old image, and else `Awaited` |
+//! | `Had` | `Had` | `AwaitedOnSnapshot` | `Had` | `Had` if the stamps rule out an old image, and else `Awaited` |
 //! | `Awaited` | `Had` | `AwaitedOnSnapshot` | `Awaited` | `Awaited` |
 //! | `AwaitedOnSnapshot` | `Had` | `AwaitedOnSnapshot` | `Awaited` | `AwaitedOnSnapshot` |
 //!
-//! Two other things go with any of these states. A store that has *noticed* a loss doubts keys in its manifest
-//! ([`Store::catching_up`](crate::store::Store::catching_up)), and a fresh key tells its peers whose word it only
-//! [repeats](super::Seals::repeats). `freshness/second_word.rs` says what each costs an answer.
+//! Two other things can go with any of these states. A store that has *noticed* a loss lists unconfirmed keys in its
+//! manifest ([`Store::catching_up`](crate::store::Store::catching_up)). And a device with a fresh key tells its peers
+//! if it only [repeats](super::Seals::repeats) what one branch has told it. `freshness/second_word.rs` says which
+//! answers each of these stops.
 
 use crate::store::Subtree;
 
@@ -27,12 +29,13 @@ pub enum SecondWord {
 pub(super) enum Event {
     /// Complete meetings have vouched for every key, or the operator has.
     Vouched,
-    /// The store is about to catch up on the word of this chain. An empty one takes the last such word back.
+    /// The store is about to catch up from a snapshot or a bundle that this chain has signed. An empty chain takes the
+    /// last such event back.
     Provided(Subtree),
 }
 
 impl SecondWord {
-    /// The state at a start, by what the seals say.
+    /// The state at a start, by what the stamps say.
     pub(super) fn at_start(is_vouched_for: bool, provided_by: Subtree) -> Self {
         if is_vouched_for { Self::Had } else { Self::Awaited.after(Event::Provided(provided_by)) }
     }

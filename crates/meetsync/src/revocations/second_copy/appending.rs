@@ -1,4 +1,5 @@
-//! Copies a commit's revocations while the head is synced, so that they need not pass through the home.
+//! Appends a commit's revocations to the second copy while the log head is synced, so that they need not pass through
+//! the WAL.
 
 use std::sync::atomic::Ordering;
 
@@ -11,7 +12,8 @@ use crate::platform::Job;
 use crate::revocations::{HomeRecord, Stake};
 use crate::store::{Checkpoint, View};
 
-/// It holds the copy's lock until the commit is visible. A rewrite from an earlier view would drop what it has added.
+/// An append that is under way. It holds the second copy's lock until the commit is visible, since a rewrite from an
+/// earlier view would drop what it has added.
 pub(crate) struct Copying<'a> {
     copy: &'a SecondCopy,
     state: MutexGuard<'a, CopyState>,
@@ -22,8 +24,8 @@ pub(crate) struct Copying<'a> {
 }
 
 impl Ledger {
-    /// Looks up what the copy lacks of `view`, all of which must be durable in the log. `None` if the copy is busy or needs
-    /// mending. No commit waits for that.
+    /// Looks up the revocations of `view` that the second copy lacks. All of `view` must be durable in the log. Returns
+    /// `None` if the copy is busy or needs mending, since no commit should wait for that.
     pub(in crate::revocations) fn try_copying(&self, view: &View) -> Option<Copying<'_>> {
         let copy = self.second_copy.as_ref()?;
         let state = copy.state.try_lock()?;
@@ -42,7 +44,8 @@ impl Ledger {
         Some(Copying { copy, size_before: state.file.size(), state, entries, checkpoint, is_copied: false })
     }
 
-    /// Appends `new` whatever the state of the copy, unless that is busy. Keep what it returns until they are visible.
+    /// Appends `new` whatever the state of the second copy, unless the copy is busy. Keep the returned guard until the
+    /// revocations are visible.
     pub(in crate::revocations) fn try_appending(
         &self,
         new: &[(HomeRecord, Stake)],
@@ -63,7 +66,8 @@ impl Copying<'_> {
         self.is_copied
     }
 
-    /// The revocations are taken back if their commit has failed, or a start would conclude that the store has lost them.
+    /// Ends the append. If the commit has failed, its revocations are removed again, or a start would conclude that the
+    /// store has lost them.
     pub fn end(mut self, is_committed: bool) {
         if self.is_copied && is_committed {
             self.copy.copied_up_to.store(self.checkpoint.end, Ordering::Release);

@@ -10,7 +10,8 @@ use super::{CopyOwner, CopyState, SecondCopy, tags};
 use crate::store::{Result, Store};
 
 const EVERY: Duration = Duration::from_secs(60 * 60);
-/// Long enough for a first meeting. Until the check, damage and a wipe together can lose a revocation.
+/// How long the check at a start may be put off, which is enough for a first meeting. Until the check, damage to the
+/// copy and a wipe of the store can together lose a revocation.
 const PUT_OFF_BY: Duration = Duration::from_secs(2);
 
 impl SecondCopy {
@@ -34,7 +35,7 @@ impl SecondCopy {
         self.check_at.store(0, Ordering::Relaxed);
     }
 
-    /// Puts off the check of a start, unless that takes one `piece`, and returns for how long at most.
+    /// Puts off the check that follows a start, unless the whole file fits one `piece`. Returns for how long at most.
     pub fn put_off_check(&self, piece: usize) -> Option<Duration> {
         let state = self.state.try_lock()?;
         (self.check_at().is_zero() && state.file.size() > piece as u64).then(|| {
@@ -44,7 +45,7 @@ impl SecondCopy {
         })
     }
 
-    /// Makes a check due that was put off and has not ended, and returns whether there is one.
+    /// Makes a check due again if it was put off and has not ended. Returns whether there is such a check.
     pub fn resume_check(&self) -> bool {
         let is_put_off = self.is_check_put_off.load(Ordering::Relaxed);
         if is_put_off {

@@ -28,7 +28,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 const PART_BYTES: usize = 256 << 10;
 const MAX_ENTRY_BYTES: usize = 2 * size_of::<u16>() + u16::MAX as usize + CHECKSUM_BYTES + TAG_BYTES;
 const TAG_BYTES: usize = 4;
-/// Room for the first entry, also behind some empty batches.
+/// Enough bytes to hold the file's first entry, even behind some empty batches.
 const START_BYTES: usize = 16 << 10;
 /// Mixed into the store's id in each checkpoint. Earlier releases copied only the revocations of roots, admins and
 /// devices, so their checkpoints must match no store, and the copy is then filled again.
@@ -36,7 +36,7 @@ const HAS_EVERY_KEY: u64 = u64::from_le_bytes(*b"all keys");
 /// A checkpoint, the length of its batch's facts, and a checksum of both and of those facts.
 const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
 
-/// Whether the revocation is quiet is the seed of its checksum.
+/// A revocation in the second copy. Whether it is quiet is stored as the seed of its checksum.
 pub type CopyEntry = (Fact, Circumstances);
 
 #[derive(Clone)]
@@ -50,7 +50,7 @@ pub struct CopyFile {
 }
 
 impl CopyFile {
-    /// It is named after the network, in case the folder is used for another.
+    /// The file is named after the network, in case its folder is used for another network too.
     pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
         Self::named(disk, format!("revocations-{:016x}", network.short()))
     }
@@ -72,7 +72,7 @@ impl CopyFile {
         }
     }
 
-    /// `None` unless the file ends in a whole batch, and is durable.
+    /// The file's last checkpoint. `None` unless the file ends in a whole batch, and is durable.
     pub fn read_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
         let Some(file) = unless_damaged(self.open_to_read())? else { return Ok(None) };
         self.size = file.size()?;
@@ -81,7 +81,7 @@ impl CopyFile {
         Ok(batch_before(&*file, self.size)?.map(|(_, checkpoint)| checkpoint).filter(is_durable))
     }
 
-    /// Whether the file's times show that it was put back, as from a backup that has no seal.
+    /// Whether the file's times show that it was restored, as from a backup that has no stamp.
     pub fn was_put_back(&self) -> Result<bool> {
         let file = files::open(&*self.disk, &self.name)?;
         Ok(file.is_copy()? || file.is_dated_ahead()?)
@@ -119,7 +119,7 @@ impl CopyFile {
         }))
     }
 
-    /// Whether a release before format 16 has written its first entry.
+    /// Whether the file's first entry was written by a release from before format 16.
     pub fn lacks_tags(&self) -> Result<bool> {
         let start = files::read(&*self.open_to_read()?, 0, START_BYTES)?;
         Ok((0..start.len()).find_map(|at| parse_entry(&start[at..])).is_some_and(|(_, has_tag)| !has_tag))
@@ -145,7 +145,7 @@ impl CopyFile {
         .0)
     }
 
-    /// Durable when it returns. It fails if the file is not as it was left.
+    /// Appends one batch, which is durable when this returns. It fails if the file is not as this device left it.
     pub fn append(&mut self, facts: &[CopyEntry], checkpoint: &Checkpoint) -> Result<()> {
         let file = files::open(&*self.disk, &self.name)?;
         if file.size()? != self.size {
@@ -162,7 +162,7 @@ impl CopyFile {
         self.size
     }
 
-    /// Takes back what has been appended since it had that `size`.
+    /// Removes all that has been appended since the file had that `size`.
     pub fn cut_back(&mut self, size: u64) -> Result<()> {
         let file = files::open(&*self.disk, &self.name)?;
         file.truncate(size).and_then(|()| file.sync())?;
@@ -181,16 +181,17 @@ impl CopyFile {
         let batch = batch(size, facts, &none);
         file.write_at(&batch, size).and_then(|()| file.sync())?;
         self.disk.sync_names()?;
-        // A file that was not as it was left must still show that.
+        // A file that was not as this device left it must still show that.
         if size == self.size {
             self.size += batch.len() as u64;
         }
         Ok(())
     }
 
-    /// Appends the intact facts of `other` that it lacks. The next start then checks the store against all of it.
+    /// Appends the intact facts of `other` that this file lacks. The next start then checks the store against the whole
+    /// file.
     pub fn add_all_of(&mut self, other: &Self) -> Result<()> {
-        // Half an id tells them apart, in half the memory.
+        // Half an id is enough to tell the facts apart, and takes half the memory.
         let id = |(fact, _): &CopyEntry| fact.id().0.as_chunks::<16>().0[0];
         let mut held: Vec<_> = self.salvage()?.flatten_ok().map_ok(|entry| id(&entry)).try_collect()?;
         held.sort_unstable();
@@ -217,7 +218,7 @@ impl CopyFile {
         })?)
     }
 
-    /// A crash leaves the old file or the new.
+    /// Replaces the file with one that holds `facts`. A crash leaves the old file or the new.
     pub fn replace(
         &mut self,
         facts: impl Iterator<Item = Result<CopyEntry>>,
@@ -292,12 +293,13 @@ fn entries_in(bytes: &[u8], limit: usize) -> (Vec<CopyEntry>, usize) {
     (entries, at)
 }
 
-/// The length is there twice, once inverted, so that the search for the next entry is quick.
+/// The bytes that an entry takes. Its length is stored twice, once inverted, so that the search for the next entry is
+/// quick.
 fn entry_bytes((fact, _): &CopyEntry) -> usize {
     2 * size_of::<u16>() + fact.bytes().len() + CHECKSUM_BYTES + TAG_BYTES
 }
 
-/// Also whether it has an intact tag.
+/// The entry with which `bytes` begin, and whether it has an intact tag.
 fn parse_entry(bytes: &[u8]) -> Option<(CopyEntry, bool)> {
     let (&[a, b, c, d], rest) = bytes.split_first_chunk()?;
     let len = Some(u16::from_le_bytes([a, b])).filter(|len| *len == !u16::from_le_bytes([c, d]))?;
@@ -312,7 +314,7 @@ fn parse_entry(bytes: &[u8]) -> Option<(CopyEntry, bool)> {
     Some(((fact, tagged.unwrap_or(untagged)), tagged.is_some()))
 }
 
-/// No flipped bit turns one tag into another, and no entry begins with these bytes.
+/// Encodes a tag. No flipped bit turns one tag into another, and no entry begins with these bytes.
 fn tag(circumstances: Circumstances) -> [u8; TAG_BYTES] {
     let flags = u8::from(circumstances.came_unenrolled) | u8::from(circumstances.is_of_member) << 1;
     [flags, !flags, b'1', b'6']

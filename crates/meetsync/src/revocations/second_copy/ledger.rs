@@ -39,7 +39,7 @@ impl CopyOwner for Ledger {
         let lacking = self.verify(&lacking).into_iter().flatten().collect_vec();
         if !lacking.is_empty() && !std::mem::replace(has_lost, true) {
             tracing::warn!("the store had lost revocations, and takes them from the second copy");
-            // It has probably lost more than those.
+            // The store has probably lost more than those revocations.
             self.store().mark_lost_facts(view)?;
         }
         self.readmit_with(&lacking, known)?.commit_with(0)
@@ -86,8 +86,8 @@ impl Ledger {
         maintained.inspect_err(|error| self.stand_in_for_store(error))
     }
 
-    /// For a store that has no room to be repaired, or to take back what it has lost. The copy may then be the only one for
-    /// weeks, so the home keeps the names of its keys.
+    /// Has the WAL keep the names of the second copy's keys, if the store has no room to be repaired or to take back
+    /// what it has lost. The second copy may otherwise be the only record of those revocations for weeks.
     pub(crate) fn stand_in_for_store(&self, error: &StoreError) {
         let (Some(copy), StoreError::Full) = (&self.second_copy, error) else { return };
         if self.store().view().is_ok_and(|view| copy.is_restored(&view)) {
@@ -112,8 +112,8 @@ impl Ledger {
         self.store().notify();
     }
 
-    /// For a host that has just opened the device, so that a first meeting does not share the disk with the check of a
-    /// large copy. The host must run maintenance after the time returned, or else [`Self::finish_copy_check`].
+    /// Puts off the check of a large second copy, so that the first meeting after a start does not share the disk with
+    /// it. The app must run maintenance after the time that this returns, or else call [`Self::finish_copy_check`].
     pub fn put_off_copy_check(&self) -> Option<Duration> {
         self.second_copy.as_ref()?.put_off_check(self.store().view().ok()?.caps().copy_check_bytes)
     }
@@ -145,12 +145,14 @@ impl Ledger {
         self.second_copy.iter().for_each(|copy| copy.copy_now(self.store(), new));
     }
 
-    /// For a device that cannot read its store. This takes no lock, which a restore may hold for long.
+    /// Into how many parts the second copy is divided, for a device that cannot read its store. This takes no lock,
+    /// since a restore may hold the lock for long.
     pub(crate) fn second_copy_parts(&self) -> u64 {
         self.copy_file().and_then(|file| file.parts().ok()).unwrap_or(0)
     }
 
-    /// The revocations in one of those, the last to be copied first. A part that cannot be read is empty.
+    /// The revocations in one part of the second copy, the last to be copied first. A part that cannot be read is
+    /// empty.
     pub(crate) fn second_copy_part(&self, number: u64) -> Vec<Fact> {
         let entries = self.copy_file().and_then(|file| file.part(number).ok()).unwrap_or_default();
         entries.into_iter().rev().map(|(fact, _)| fact).collect()

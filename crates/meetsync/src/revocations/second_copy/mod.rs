@@ -46,7 +46,7 @@ pub(crate) struct SecondCopy {
     has_work: AtomicBool,
     /// The uptime, in seconds, at which the file is next to be checked.
     check_at: AtomicU64,
-    /// The check of the start was put off, and has not ended.
+    /// The check that follows a start was put off, and has not ended.
     is_check_put_off: AtomicBool,
     /// The last job failed, and trying again at once would only spin.
     stalled: AtomicBool,
@@ -61,7 +61,7 @@ pub(crate) trait CopyOwner {
     /// Called before a store is checked against the copy. `is_whole` tells whether the file shows no sign of a loss.
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()>;
 
-    /// Stores the revocations of keys that the store does not know to be revoked, however full the disk is.
+    /// Stores those of `facts` whose keys the store does not know to be revoked, however full the disk is.
     fn restore(
         &self,
         view: &View,
@@ -73,7 +73,8 @@ pub(crate) trait CopyOwner {
     /// Keeps elsewhere the revocations in these records of the log, which the copy lacks and cannot take.
     fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()>;
 
-    /// Whether it keeps at least the name of this revoked key already, so that a start need not read the revocation.
+    /// Whether the owner already keeps at least the name of this revoked key, so that a start need not read the
+    /// revocation.
     fn keeps_name_of(&self, key: &Key) -> bool;
 
     /// A search for damage has ended.
@@ -82,19 +83,21 @@ pub(crate) trait CopyOwner {
 
 struct CopyState {
     file: CopyFile,
-    /// The check under way has read the batches from here on. It reads backwards, since a batch ends in its length.
+    /// The check that is under way has read the batches from this offset on. It reads backwards, since a batch ends in
+    /// its length.
     checked_from: Option<u64>,
-    /// What the log holds before this position is left to maintenance.
+    /// The revocations in the log before this position are left for maintenance to copy.
     unread_before: Position,
     /// The file does not end in a checkpoint of this store, so nothing can be appended.
     needs_rewrite: bool,
-    /// A rewrite could not read the store. It looks up every key in the file, so only maintenance tries again.
+    /// A rewrite could not read the store. A rewrite looks up every key in the file, so only maintenance tries again.
     rewrite_has_failed: bool,
     /// The keys that the last rewrite kept, while the rest is filled in, so that they are not copied again.
     rewritten: Rewritten,
-    /// The owner keeps all that the copy lacks. Finding that reads the whole file, so it is not done at each failure.
+    /// The owner keeps all the revocations that the copy lacks. Finding those reads the whole file, so it is not
+    /// repeated at each failure.
     is_handed_over: bool,
-    /// The home has been given the names of all its keys, since the store was last restored.
+    /// The WAL has been given the names of all the copy's keys, since the store was last restored.
     is_named: bool,
 }
 
@@ -110,7 +113,8 @@ impl CopyState {
         self.needs_rewrite || self.unread_before > 0
     }
 
-    /// A store that is caught up can fill the copy again. Any other may need what a bad sector holds, and waits for it.
+    /// The file, set up for reading. Bad sectors are skipped only if the store is caught up, since it can then fill the
+    /// copy again. Any other store may need what a bad sector holds, and waits for it.
     fn file_to_read(&mut self, store: &Store) -> &mut CopyFile {
         self.file.skips_bad_sectors = store.is_caught_up();
         &mut self.file
@@ -147,7 +151,7 @@ impl SecondCopy {
         self.has_work.store(state.is_incomplete(), Ordering::Relaxed);
     }
 
-    /// `at` is the uptime, or `None` to forget the last failure.
+    /// Records a failed rewrite at the uptime `at`. `None` forgets the last failure.
     fn note_failed_rewrite(&self, state: &mut CopyState, at: Option<Duration>) {
         state.rewrite_has_failed = at.is_some();
         self.retry_at.store(at.map_or(0, |at| (at + RETRY_AFTER).as_secs()), Ordering::Relaxed);
@@ -186,7 +190,7 @@ impl SecondCopy {
     /// the store. Returns whether there was one.
     pub fn maintain(&self, store: &Store, owner: &dyn CopyOwner) -> Result<bool> {
         let Ok(view) = store.view() else { return Ok(false) };
-        // Every revocation wakes maintenance for the home, and must not have the whole copy read again.
+        // Every revocation wakes maintenance for the WAL's sake, and that must not make it read the whole copy again.
         let is_resting = self.stalled.load(Ordering::Relaxed)
             && self.is_restored(&view)
             && self.clock.uptime().as_secs() < self.retry_at.load(Ordering::Relaxed);
@@ -233,7 +237,7 @@ impl SecondCopy {
         Ok(())
     }
 
-    /// A failure is no error: the home keeps them meanwhile.
+    /// Copies the store's new revocations. A failure is not an error, since the WAL keeps them meanwhile.
     pub fn copy_new(&self, store: &Store) {
         if self.clock.uptime().as_secs() >= self.retry_at.load(Ordering::Relaxed) {
             self.stalled.store(false, Ordering::Relaxed);
@@ -262,8 +266,8 @@ impl SecondCopy {
             && view.revoked_keys(uncopied, 1)?.is_empty())
     }
 
-    /// For the revocations of a commit that the log has, and the home has not twice.
-    /// Copying reads the store, and may wait for a rewrite. If it has not worked, they are appended as they are.
+    /// Copies the revocations of a commit that the log has, but of which the WAL lacks two copies. The usual copying
+    /// reads the store, and may wait for a rewrite. If it has not worked, the revocations are appended as they are.
     pub fn copy_now(&self, store: &Store, new: &[(HomeRecord, Stake)]) {
         self.copy_new(store);
         let from = new.iter().map(|(record, _)| record.log_end()).min().unwrap_or(0);
@@ -274,8 +278,8 @@ impl SecondCopy {
 
     /// Copies the revocations that are new in `view`. What fails is left to maintenance.
     fn copy_up_to(&self, store: &Store, state: &mut CopyState, view: &View) {
-        // A tail that the disk does not take is left out: the home has it, and a start that found the copy ahead of
-        // the log would conclude that the store has lost facts. It holds up nothing before it.
+        // A tail that the disk does not take is left out. The WAL has it, and a start that found the second copy ahead
+        // of the log would conclude that the store has lost facts. The revocations before the tail are still copied.
         _ = store.write_tail();
         let durable_end = view.durable_end();
         let start = self.copied_up_to.fetch_max(durable_end, Ordering::AcqRel);
@@ -342,8 +346,8 @@ impl SecondCopy {
                 self.copied_up_to.store(state.unread_before, Ordering::Release);
             }
         }
-        // The device lists nothing until the mark below, so a wipe cannot take back what it has listed. A second disk that
-        // takes nothing must not stop all answers, though.
+        // The device lists no facts until `restored` is set below, so a wipe cannot take back what it has listed. But a
+        // second disk that takes no write must not stop all answers.
         let now = store.view()?;
         view.check()?;
         self.copy_up_to(store, state, &now);

@@ -5,17 +5,17 @@ use std::collections::HashMap;
 use crate::fact::Key;
 use crate::store::{Position, Result, View};
 
-/// Every record has a signature, so no two begin within so few bytes.
+/// Every record has a signature, so no two records begin within this many bytes of each other.
 const BYTES_PER_BIT: u64 = 64;
 const PAGE_BYTES: usize = 128;
 
-/// A sparse bitmap over the log, with a bit for the record that first revoked each key. It holds for one generation of
-/// the store.
+/// A sparse bitmap over the log, with a bit for the record that first revoked each key. It is valid for one generation
+/// of the store.
 #[derive(Default)]
 pub struct Rewritten(HashMap<u64, Box<[u8; PAGE_BYTES]>>);
 
 impl Rewritten {
-    /// Returns whether `key` is revoked, and was not there yet.
+    /// Adds `key`. Returns whether it is revoked, and was not in the set yet.
     pub fn insert(&mut self, view: &View, key: &Key) -> Result<bool> {
         let Some((page, byte, bit)) = view.revoked_at(key)?.map(place) else { return Ok(false) };
         let byte = &mut self.0.entry(page).or_insert_with(|| Box::new([0; PAGE_BYTES]))[byte];

@@ -1,4 +1,4 @@
-//! Gives a device another's second copy by a hard link, as a snapshot gives it the log.
+//! Gives a device another device's second copy by a hard link, as a snapshot gives it the log.
 
 use std::sync::Arc;
 

@@ -10,7 +10,8 @@ use crate::store::{Result, Store};
 /// and only the later one says so.
 pub(crate) struct Members {
     file: CopyFile,
-    /// Their first bytes, sorted. They are read only if a store has lost some other key's revocation.
+    /// The first bytes of those keys, sorted. They are read only if the store has lost the revocation of a key that is
+    /// not tagged so.
     prefixes: Option<Vec<[u8; 8]>>,
 }
 

@@ -1,6 +1,7 @@
-//! Finds the revocations that a copy lacks which cannot be filled, so that the home can stand in for it.
+//! Finds the revocations that the second copy lacks when it cannot be filled, so that the WAL can stand in for it.
 //!
-//! A snapshot's revocations pass through no commit, and a copy that is lost takes with it what its commits wrote.
+//! The WAL does not have them already, because a snapshot's revocations pass through no commit, and a lost second copy
+//! takes with it all that earlier commits wrote there.
 
 use itertools::Itertools;
 
@@ -9,7 +10,8 @@ use super::{CopyOwner, CopyState, KEYS_PER_BATCH, keys_in};
 use crate::store::{Result, Store};
 
 impl CopyState {
-    /// Does nothing unless the copy is incomplete. It fails only if the store cannot be read.
+    /// Gives the owner the revocations that the copy lacks. It does nothing unless the copy is incomplete, and fails
+    /// only if the store cannot be read.
     pub(super) fn hand_over_uncopied(&mut self, store: &Store, owner: &dyn CopyOwner) -> Result<()> {
         if self.is_handed_over || !self.is_incomplete() {
             return Ok(());

@@ -1,8 +1,8 @@
 //! Compaction: rewrites the log without the facts that are cut off.
 //!
-//! The new log and its index are built beside the old ones, while commits go on. One change of the manifest
-//! then swaps them, so a crash leaves either the old store or the new. Old files are only unlinked, never
-//! written. The remnants that still wait for a lost enrollment go first, into a gap of the new log.
+//! The new log and its index are built beside the old ones, while commits go on. One change of the manifest then swaps
+//! them, so a crash leaves either the old store or the new. Old files are only unlinked, never written. The undecodable
+//! records that still wait for a lost enrollment are copied first, into a gap at the start of the new log.
 
 mod new_log;
 mod sieve;
@@ -53,11 +53,11 @@ type IsSpare<'a> = &'a (dyn Fn(&View, &Fact) -> Result<bool> + Sync);
 
 #[derive(Clone, Copy)]
 pub(super) enum Keep<'a> {
-    /// Besides the cut-off facts that pass the first test, and the enrollments above those. Without the live ones that
-    /// pass the second.
+    /// Keeps all but the cut-off facts, with two exceptions. It keeps the cut-off facts that pass the first test, and
+    /// the enrollments above those. It drops the live facts that pass the second test.
     AllButCutOff(&'a (dyn Fn(&Fact) -> bool + Sync), IsSpare<'a>),
     All,
-    /// And the remnants of a store that this one is to replace.
+    /// Keeps everything, and also the undecodable records of a store that this one is to replace.
     AllAndRemnantsOf(&'a Store),
 }
 
@@ -72,7 +72,7 @@ impl Store {
         self.compact_without(is_needed, &|_, _| Ok(false), progress)
     }
 
-    /// The same, and it also drops each roster that `is_spare` in the view that it starts from.
+    /// As [`Self::compact`], but it also drops each roster that `is_spare` in the view from which it starts.
     pub(crate) fn compact_without(
         &self,
         is_needed: &(dyn Fn(&Fact) -> bool + Sync),
@@ -92,12 +92,12 @@ impl Store {
         if !drops_any {
             return Ok(Compaction { kept_facts: old.len(), dropped_facts: 0, freed_bytes: 0 });
         }
-        // It would keep the old files, and their room, for as long as it is held.
+        // The old view would keep the old files, and their disk space, for as long as it is held.
         drop(old);
         self.rewrite_log(keep, None, &mut |done, all| progress(done.max(searched), all))
     }
 
-    /// With [`Keep::All`] it notes its progress, and can go on from that of an `earlier` run.
+    /// Writes the log anew. With [`Keep::All`] it records its progress, and can continue that of an `earlier` run.
     pub(super) fn rewrite_log(
         &self,
         keep: Keep,
@@ -113,7 +113,7 @@ impl Store {
             manifest.discarded.push(start);
         })?;
         let compaction = self.rewrite(&old, start, keep, earlier, progress);
-        // One that stays is of no use without the files that it names.
+        // A record of progress that stays behind is harmless, since the files that it names are gone.
         drop(Progress::remove(&*self.disk));
         let tidied = self.view().and_then(|_| self.manifest.lock().remove_discarded(&*self.disk));
         self.changed();
@@ -144,13 +144,13 @@ impl Store {
         let begin = || NewLog::begin(self, old, start, keep);
         let mut new = resumed.map_or_else(begin, Ok)?.noting_progress_for(owner);
         let compaction = new.take_what_stays(old, keep, progress).and_then(|()| match new.view.len() {
-            // All that is cut off may lie above a fact that is needed.
+            // Nothing may have been dropped, if all that is cut off lies above a fact that is needed.
             kept_facts if matches!(keep, Keep::AllButCutOff(..)) && new.dropped_from(old) == 0 => {
                 Ok(Compaction { kept_facts, dropped_facts: 0, freed_bytes: 0 })
             }
             _ => self.catch_up(&mut new).and_then(|()| self.swap_in(&mut new)),
         });
-        // The old store is still the one in force. What cannot be removed now is at the next start.
+        // The old store is still the one in force. Files that cannot be removed now are removed at the next start.
         if old.check().is_ok() {
             new.view
                 .index
@@ -190,7 +190,8 @@ impl Store {
 
         let mut compacted = Manifest::clone(&manifest);
         let segments = Vec::from_iter(manifest.extents().iter().map(|extent| extent.segment));
-        // A sector that is aside may return, and its records refer to earlier ones. A repair reads every file that is left.
+        // A sector that is set aside may become readable again, and its records refer to earlier ones. So the segments
+        // up to it stay, and a repair reads every file that is left.
         let last_kept = segments.iter().rposition(|segment| self.bad_sectors.has_one_aside_in(*segment));
         compacted.discarded = segments[last_kept.map_or(0, |last| last + 1)..].to_vec();
         compacted.closed = new.extents();
@@ -223,7 +224,7 @@ impl Store {
             (Some(reopened), ManifestCache::of(&manifest), view);
         drop(current);
         old_health.invalidate();
-        // What cannot be removed now is at the next start.
+        // Files that cannot be removed now are removed at the next start.
         old_tables.iter().for_each(|table| drop(SortedTable::remove(disk, *table)));
         Ok(Compaction { kept_facts, dropped_facts, freed_bytes })
     }

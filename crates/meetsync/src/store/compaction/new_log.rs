@@ -36,7 +36,7 @@ pub struct NewLog<'a> {
     file: Arc<dyn File>,
     pub start: Position,
     packed: Packed,
-    /// Set if it notes its progress.
+    /// Set if this job records its progress.
     owner: Option<Owner>,
     /// The revocations that the old log had only inside notices.
     unwrapped: u64,
@@ -98,9 +98,9 @@ impl<'a> NewLog<'a> {
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<()> {
         let (store, all, fate_of) = (self.store, old.log.bytes_before(old.end), sieve(old, keep)?);
-        // The new view as of its last flush. Sharing its memtable more often would have that copied.
+        // The new view as of its last flush. Sharing the memtable more often would make the writer copy it.
         let flushed = Mutex::new(self.view.clone());
-        // Freeing a stretch would take a fifth of this thread's time.
+        // Other threads free each spent stretch, since that would take a fifth of this thread's time.
         let spent = Mutex::new(None);
         let prepare = |stretch: Result<Records>| -> Result<Sieved> {
             let mut records = stretch?;
@@ -115,7 +115,7 @@ impl<'a> NewLog<'a> {
             let facts = fates.iter().filter_map(Fate::record).map(|record| record.fact.clone()).collect_vec();
             let new = flushed.lock().clone();
             let (prefetch, _) = new.prefetch(&facts)?;
-            // Only now, since the temporary filters last only while there is some prefetch.
+            // The earlier stretch is freed only now, since the temporary filters last only while some prefetch exists.
             let earlier: Option<Sieved> = spent.lock().take();
             drop(earlier);
             Ok(Sieved { start, end: records.position(), has_unconverted, fates, prefetch })
@@ -140,21 +140,22 @@ impl<'a> NewLog<'a> {
                     Ok(())
                 };
                 let taken: Result<()> = Iterator::try_for_each(&mut { prepared }, take);
-                // Also after a failure, so that the view has every table that is to be removed.
+                // The tables are finished even after a failure, so that the view lists every table that is to be
+                // removed.
                 taken.and(tables.finish(&mut self.view))
             })
         })?;
         self.packed.taken = old.end;
-        // So that little is left to sync while commits wait.
+        // Sync now, so that little is left to sync while commits wait.
         self.finish()
     }
 
-    /// Takes all that has come since it last took any.
+    /// Copies all the records that the old log has gained since the last call.
     pub fn take_all(&mut self, old: &View) -> Result<()> {
         self.take_what_stays(old, Keep::All, &mut |_, _| {})
     }
 
-    /// How much of the old log it has taken.
+    /// How much of the old log has been copied.
     pub fn taken(&self) -> Position {
         self.packed.taken
     }
@@ -180,7 +181,7 @@ impl<'a> NewLog<'a> {
     fn flush_if_due(&mut self, tables: &mut TableWriters) -> Result<bool> {
         match self.owner {
             None => tables.flush_if_due(&mut self.view, &self.file),
-            // A note of progress names only what is on disk, so this waits for its tables.
+            // The record of progress names only what is on disk, so this waits for the tables.
             Some(_) if self.store.is_private_flush_due(&self.view) => self.finish().map(|()| true),
             Some(_) => Ok(false),
         }
@@ -199,7 +200,7 @@ impl<'a> NewLog<'a> {
         let is_of_member = member.map(|key| self.view.is_revoked(&key)).transpose()? == Some(false);
         // A fact that this device signed stays unpacked, since no peer may have a copy yet.
         let may_pack = self.packed.packs_all || record.form != Form::Whole;
-        // The whole index, with every spare card, is on disk before this log is in force.
+        // The whole index, with every spare signer summary, is on disk before this log is in force.
         let record = self.view.stage(Record { is_of_member, ..record }, may_pack.then_some(Position::MAX))?;
         self.view.index_record(&record)
     }

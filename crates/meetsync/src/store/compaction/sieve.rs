@@ -14,7 +14,7 @@ const RECORD_BYTES: u64 = 200;
 
 pub enum Fate {
     Stays(Record),
-    /// Another record has its fact.
+    /// Another record holds the same fact.
     Repeated,
     CutOff,
     /// A notice that is cut off leaves its revocation, unless the key has another.
@@ -26,7 +26,7 @@ pub enum Fate {
 }
 
 impl Fate {
-    /// What the new log may get.
+    /// The record that the new log may get.
     pub fn record(&self) -> Option<&Record> {
         match self {
             Self::Stays(record) | Self::LeavesRevocation { revocation: record, .. } => Some(record),
@@ -35,21 +35,23 @@ impl Fate {
     }
 }
 
-/// Returns what gives the fate of a record of `old`.
+/// Returns a function that gives the fate of each record of `old`.
 pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> {
     let (took_effect, is_cut_off) = (old.took_effect()?, old.is_cut_off()?);
     Ok(move |record: Record| {
         let fact = &record.fact;
-        // Only the long pass of a compaction is spared this lookup, and only the index vouches for an earlier format.
+        // Only the long pass of a compaction may skip this lookup, and only the index can vouch for a record of an
+        // earlier format.
         let may_skip_index = matches!(keep, Keep::AllButCutOff(..)) && !record.is_of_earlier_format;
         if !(may_skip_index && took_effect(&record)?) {
             match old.get(&fact.id())? {
-                // It waits, or has turned out to be invalid.
+                // The fact is pending, or has turned out to be invalid.
                 None => {
                     old.log.check_unindexed(&record)?;
                     return flagged(old, Record { pending: true, ..record }).map(Fate::Stays);
                 }
-                // A fact that once waited has two records, and the one that took effect says who pays for it.
+                // A fact that was once pending has two records, and the one that took effect says whose allowance it is
+                // charged to.
                 Some(held) if held.at != record.at => return Ok(Fate::Repeated),
                 Some(_) => {}
             }
@@ -75,13 +77,14 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
     })
 }
 
-/// The well-signed records that begin inside `cover`, if that is of an earlier format. A flipped bit that a thief has planned
-/// for can hide true ones there. They may as well be quoted, so their flags count for nothing, and they are no sign of damage.
+/// The correctly signed records that begin inside `cover`, if that is of an earlier format. A flipped bit that a thief
+/// has planned for can hide true records there. But they may as well be mere quotations inside a fact, so their flags
+/// count for nothing, and they are no sign of damage.
 pub fn hidden_in(old: &View, cover: &Record) -> Result<Vec<Record>> {
     let mut hidden = Vec::new();
     if cover.is_of_earlier_format {
         for record in old.log.records(cover.at, cover.end()).next_hidden()?.into_iter().flatten() {
-            // Any other is judged when it is set free.
+            // A fact with a `via` is checked later, when it is released from pending.
             if record.fact.via().is_some() || old.has_proved_revocation(&record.fact)? {
                 hidden.push(Record { is_of_earlier_format: true, ..Record::valid(record.fact, record.at) });
             }
@@ -110,7 +113,7 @@ impl Store {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<bool> {
         let (all, fate_of) = (old.log.bytes_before(old.end), sieve(old, keep)?);
-        // Where the stretch ends, if all of it stays.
+        // Returns where the stretch ends, if all its records stay.
         let search = |stretch: Result<Records>| -> Result<_> {
             let mut records = stretch?;
             while let Some(record) = records.next().transpose()? {

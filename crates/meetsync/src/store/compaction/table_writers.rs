@@ -11,15 +11,15 @@ use crate::store::index::{Index, SortedTable};
 use crate::store::maintenance::numbers;
 use crate::store::view::View;
 
-/// It flushes this many times less often than the store does. Two such memtables are in memory at once.
+/// A new log's index is flushed this many times less often than the store's. Two such memtables are in memory at once.
 const FLUSH_FACTOR: usize = 4;
 
 pub struct TableWriters<'scope, 'env> {
     store: &'env Store,
     scope: &'scope Scope<'scope, 'env>,
-    /// With the view whose memtable it writes.
+    /// The flush under way, with the view whose memtable it writes.
     flush: Option<(Writing<'scope>, View)>,
-    /// With the numbers of its inputs.
+    /// The merge under way, with the numbers of its input tables.
     merge: Option<(Writing<'scope>, Vec<u64>)>,
 }
 

@@ -73,7 +73,7 @@ impl BlockSink {
         Ok(BlockHandle { offset, len: block.len() as u32 })
     }
 
-    /// Ends the file with the place of its last block.
+    /// Writes the footer, and ends the file with the footer's place.
     pub fn finish(mut self, footer: &[u8]) -> Result<()> {
         let place = self.push(footer)?;
         self.buffer.extend(place.to_bytes());
@@ -116,9 +116,9 @@ enum Form {
 pub struct ReadContext {
     pub health: Arc<Health>,
     pub filters: TemporaryFilters,
-    /// By file and offset. Most leaves are left to the page cache, which processes share.
+    /// The cached blocks, by file and offset. Most leaves are left to the page cache, which processes share.
     blocks: Cache<(u64, u64, Form), Block, ByLength>,
-    /// By file and hash. A file never changes, so none can go stale.
+    /// The only entries of hashes, by file and hash. A file never changes, so none can go stale.
     sole_entries: Cache<(u64, HashPrefix), SoleEntry, UnitWeighter, FixedHasher>,
     /// The bytes of sums over ranges, by file.
     sums: Cache<(u64, SumName), Block, ByLength, FixedHasher>,
@@ -160,9 +160,9 @@ pub struct BlockSource {
 }
 
 enum Reading {
-    /// With the file's number in the cache.
+    /// Random reads. This is the file's number in the cache.
     AtRandom(u64),
-    /// With the chunk of the file that was read last, and its offset.
+    /// Sequential reads. This is the chunk of the file that was read last, and its offset.
     InOrder(Mutex<(u64, Vec<u8>)>),
 }
 
@@ -259,8 +259,8 @@ impl BlockSource {
         Ok(bytes)
     }
 
-    /// Bytes that cannot be read both before and after another file could are a bad sector, and no passing outage. That
-    /// counts as damage here, since the index can be made again at no loss.
+    /// Reads some bytes. If they cannot be read both before and after another file could be, they lie on a bad sector,
+    /// and this is no passing outage. That counts as damage here, since the index can be made again at no loss.
     fn read_into<'a>(&self, offset: u64, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
         work::check_may_read_from(&*self.file, buffer, offset)?;
         let can_read_beside = || self.beside.as_ref().is_some_and(|file| file.read_at(&mut [0], 0).is_ok());

@@ -1,6 +1,6 @@
-//! The **card file** beside each sorted table: one more copy of its spare cards.
+//! The **summary file** beside each sorted table: one more copy of the table's spare signer summaries.
 //!
-//! All else in a table can be rebuilt from the log. A spare card cannot, once the log has lost that card.
+//! All else in a table can be rebuilt from the log. A spare signer summary cannot, once the log has lost the original.
 
 use serde::de::DeserializeOwned;
 
@@ -10,17 +10,17 @@ use crate::store::error::{Result, damaged};
 use crate::store::files::Series;
 use crate::store::log::Position;
 
-/// Each has the number of its table.
+/// Each summary file has the number of its table.
 pub const CARD_FILES: Series = Series("cards");
 const CARDS_PER_BLOCK: usize = 1024;
 
-/// Each card, after its position in the log.
+/// Each signer summary, after its position in the log.
 pub type Cards = Vec<(Position, Vec<u8>)>;
 /// The fingerprint of the table, and the blocks.
 type Footer = (u64, Vec<BlockHandle>);
 
 pub struct CardFile {
-    /// That of the table from which it was made.
+    /// The fingerprint of the table from which this file was made.
     pub fingerprint: u64,
     blocks: Vec<BlockHandle>,
     source: BlockSource,
@@ -47,7 +47,7 @@ impl CardFile {
         Ok(Self { fingerprint, blocks, source })
     }
 
-    /// A damaged block costs no other.
+    /// The file's blocks. Damage to one block does not affect the others.
     pub fn blocks(&self) -> impl Iterator<Item = Result<Cards>> {
         self.blocks.iter().map(|block| parse(&self.source.read(*block)?))
     }

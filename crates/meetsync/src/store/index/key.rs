@@ -12,7 +12,7 @@ use crate::fact::{FactId, Key, Role, Scope};
 use crate::store::address::SLOT_BYTES;
 use crate::store::log::Position;
 
-/// Long enough that few ids share it, and that nobody can grind many that do.
+/// How much of an id the index keeps. It is enough that few ids share it, and that nobody can grind many that do.
 pub const ID_BYTES: usize = 6;
 pub const SHORT_BYTES: usize = 8;
 
@@ -119,14 +119,14 @@ macro_rules! fields {
 
 fields! {
     WholeId(id: &'a FactId) => &id.0;
-    /// Like every prefix it can be ground to collide, so a hit must be confirmed against the fact.
+    /// Like every prefix, this can be ground to collide, so a hit must be confirmed against the fact.
     IdPrefix(id: &'a FactId) => &id.0[..ID_BYTES];
     LongIdPrefix(id: &'a FactId) => &id.0[..SHORT_BYTES];
     WholeKey(key: &'a Key) => &key.0;
     KeyPrefix(key: &'a Key) => &key.0[..SHORT_BYTES];
     /// As much of a key as an address has.
     SlotPrefix(key: &'a [u8]) => &key[..SLOT_BYTES];
-    /// A zero ends it. No scope contains one, so teams sort by name.
+    /// A zero ends the team's name. No scope contains one, so teams sort by name.
     Team(team: &'a Scope) => team.as_str().as_bytes(), &[0];
     Chain(chain: &'a Subtree) => &chain.own_path().0;
     ChainHash(chain: &'a Subtree) => blake3::hash(&chain.path().0).as_bytes();
@@ -135,7 +135,7 @@ fields! {
     Descending(number: u64) => &(!number).to_be_bytes();
     InRole(role: Role) => &[role as u8];
     IsSubkey(role: Role) => &[u8::from(role == Role::Subkey)];
-    /// A zero for a mark, and nothing for a fact.
+    /// A zero for a marker, and nothing for a fact.
     IsMark(is_mark: bool) => &[0][..usize::from(is_mark)];
     /// An item's address, or a bound of a span.
     ItemAddress(address: &'a [u8]) => address;

@@ -95,7 +95,7 @@ impl KeyspaceReader {
         }
     }
 
-    /// The same, past the filter.
+    /// As [`Self::look_up`], but without asking the filter.
     pub fn search<'a>(&'a self, source: &'a BlockSource, start: &[u8]) -> Result<Option<Entries<'a>>> {
         let prefix: HashPrefix = *start.first_chunk().expect("it begins with a hash");
         let sole = match source.sole_entry(prefix) {

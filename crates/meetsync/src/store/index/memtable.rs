@@ -29,7 +29,7 @@ struct Layer {
     keyspaces: [BTreeSet<Entry>; Keyspace::COUNT],
     filter: Filter,
     len: usize,
-    /// No entry has a later one, so a new record's entries are not here.
+    /// No entry has a later position, so a new record's entries are not in this layer.
     last_position: Position,
 }
 
@@ -107,7 +107,7 @@ impl Memtable {
         self.0.iter().map(|layer| layer.len).sum()
     }
 
-    /// What has been inserted since it was `earlier`.
+    /// The entries that have been inserted since this memtable was `earlier`.
     pub fn without(&self, earlier: &Self) -> Self {
         let rest = |layer: &Arc<Layer>| {
             let Some(before) = earlier.0.iter().find(|it| Arc::ptr_eq(&it.identity, &layer.identity)) else {

@@ -217,7 +217,7 @@ impl Index {
             CardFile::write(&all, fingerprint, SortedTable::card_sink(disk, number)?)?;
             SortedTable::open(disk, number, context).map(Arc::new)
         };
-        // If it cannot be removed now, it is at the next start.
+        // A table that cannot be removed now is removed at the next start.
         write().inspect_err(|_| drop(SortedTable::remove(disk, number)))
     }
 

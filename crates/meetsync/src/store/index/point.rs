@@ -11,7 +11,7 @@ use super::probing::HashPrefix;
 use super::tree::Cursor;
 use crate::store::error::{Result, damaged};
 
-/// It has room for the longest, which is that of a revocation.
+/// An entry, with inline room for the longest kind, which is that of a revocation.
 pub type SoleEntry = SmallVec<[u8; 38]>;
 
 /// What a table has of one hash.

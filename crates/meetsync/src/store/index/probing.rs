@@ -1,8 +1,10 @@
-//! Finds which sorted tables have any of a batch's hashes, so that all later lookups of those can pass the other tables by.
+//! Finds which sorted tables have any of a batch's hashes, so that all later lookups of those hashes can skip the other
+//! tables.
 //!
-//! Nearly all of them find nothing, and a large table has no Bloom filter on disk to say so. So once a run of batches has
-//! searched it so often that reading its keyspace whole would have been as cheap, it gets a **temporary filter**. Those
-//! last only while some batch or meeting is under way, so an idle device has none. `journal/decisions/bulk-path.md` has the figures.
+//! Nearly all such lookups find nothing, and a large table has no Bloom filter on disk to say so. So once a series of
+//! batches has searched a table so often that reading its whole keyspace would have been as cheap, the table gets a
+//! **temporary filter**. Temporary filters last only while some batch or meeting is under way, so an idle device has
+//! none. `journal/decisions/bulk-path.md` has the figures.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,8 +19,8 @@ use crate::store::error::Result;
 
 /// One search costs about as much as reading this many entries in order.
 const ENTRIES_PER_SEARCH: u64 = 128;
-/// At one byte an entry, which lets one search in 30 through, that is enough for 3 million facts.
-/// In a larger store the largest tables go without, at one read each for a lookup.
+/// The memory for temporary filters. At one byte an entry, which lets one search in 30 through, it is enough for 3
+/// million facts. In a larger store the largest tables have no filter, and a lookup takes one read in each.
 const MAX_FILTER_BYTES: usize = 6 << 20;
 
 /// A keyspace's number and a hash.
@@ -37,7 +39,7 @@ pub struct Probed {
 #[derive(Clone)]
 struct Finding {
     searched_up_to: u64,
-    /// No table outside it has the hash, of those that were searched.
+    /// Of the tables that were searched, none outside this run has the hash.
     within: Run,
 }
 
@@ -149,7 +151,8 @@ impl Index {
     }
 }
 
-/// Counts some `searches`, and makes the filter if they have paid for it. Other threads go without meanwhile.
+/// Counts some `searches`, and makes the filter once they have cost as much as making it does. Other threads go without
+/// it meanwhile.
 fn temporary_filter(
     filters: &Mutex<Filters>,
     table: &SortedTable,

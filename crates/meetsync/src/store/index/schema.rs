@@ -26,9 +26,9 @@ macro_rules! keyspaces {
 }
 
 keyspaces! {
-    /// Every valid fact of the tree, every mark, and their tombstones. The sums are kept over this keyspace.
+    /// Every valid fact of the tree, every marker, and their tombstones. The sums are kept over this keyspace.
     Items, items(ItemAddress, StateAndCost);
-    /// Every valid fact and every mark, by id.
+    /// Every valid fact and every marker, by id.
     Ids, ids(IdPrefix, IsMark);
     /// The enrollments of admins and devices, by id. Nearly every fact names one, and they are few.
     Signers, signers(IdPrefix);
@@ -67,8 +67,8 @@ keyspaces! {
     ToMark, to_mark(Ascending, Payload);
     /// The backlog's queue of spans to retire.
     ToRetire, to_retire(Ascending, Payload);
-    /// A copy of each card in the log, by its position, which the entry has in place of a record's. Only a repair
-    /// reads them.
+    /// A copy of each signer summary in the log, by its position, which the entry has in place of a record's. Only a
+    /// repair reads them.
     SpareCards, spare_cards(Ascending, Payload);
     /// Notices and facts of unknown kinds, by author and kind.
     Kinds, kinds(Chain, FactKind);
@@ -77,7 +77,8 @@ keyspaces! {
     RosterEdits, roster_edits(Team, WholeKey, Descending, LongIdPrefix, Payload);
     /// The queue of the revoked keys that may have no live enrollment.
     Unmarked, unmarked(Ascending);
-    /// The bulletins of roots and coordinators, by signer and date. The id settles a tie alike on all devices.
+    /// The bulletins of roots and coordinators, by signer and date. The id settles a tie in the same way on all
+    /// devices.
     Bulletins, bulletins(Chain, Descending, IdPrefix);
 }
 

@@ -67,7 +67,7 @@ pub struct SortedTable {
     pub bytes: u64,
     pub entries: u64,
     source: BlockSource,
-    /// Its card file, unless that is missing.
+    /// Its summary file, unless that is missing.
     cards: Option<BlockSource>,
     /// `None` for a keyspace with no entries.
     keyspaces: [Option<KeyspaceReader>; Keyspace::COUNT],
@@ -86,7 +86,7 @@ impl SortedTable {
         Ok(Self::new(number, bytes, source, cards, footer))
     }
 
-    /// The card file of a table that may be gone.
+    /// The summary file of a table that may be gone.
     pub fn open_cards(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<CardFile> {
         CardFile::read(BlockSource::new(files::open(disk, &CARD_FILES.name(number))?, !salt(number), context))
     }
@@ -95,13 +95,13 @@ impl SortedTable {
         Ok(BlockSink::new(disk.create(&CARD_FILES.name(number))?, !salt(number)))
     }
 
-    /// Removes a table and its card file.
+    /// Removes a table and its summary file.
     pub fn remove(disk: &dyn Disk, number: u64) -> Result<()> {
         let [table, cards] = [TABLE_FILES, CARD_FILES].map(|series| disk.remove(&series.name(number)));
         Ok(table.and(cards)?)
     }
 
-    /// Fails if its card file is missing.
+    /// Fails if its summary file is missing.
     pub fn cards(&self) -> Result<&BlockSource> {
         self.cards.as_ref().ok_or_else(|| damaged(format!("{} is missing", CARD_FILES.name(self.number))))
     }
@@ -158,13 +158,14 @@ impl SortedTable {
         self.keyspace_of(start).map(|keyspace| keyspace.seek(&self.source, start)).transpose()
     }
 
-    /// The same for a `start` that begins with `hash`. The entries may end with that, and are `None` if none has it.
+    /// As [`Self::seek`], for a `start` that begins with `hash`. The entries may end after those with that hash, and
+    /// are `None` if there are none.
     #[inline]
     pub fn look_up(&self, hash: Hash, start: &[u8]) -> Result<Option<Entries<'_>>> {
         self.keyspace_of(start).map_or(Ok(None), |keyspace| keyspace.look_up(&self.source, hash, start))
     }
 
-    /// The same for a hash that a filter has let through already.
+    /// As [`Self::look_up`], for a hash that a filter has let through already.
     pub(super) fn search(&self, start: &[u8]) -> Result<Option<Entries<'_>>> {
         self.keyspace_of(start).map_or(Ok(None), |keyspace| keyspace.search(&self.source, start))
     }
@@ -211,7 +212,7 @@ impl SortedTable {
     /// A sum of many entries is cached. Each commit measures the same large subtrees, and callers that lack the same facts
     /// are asked about the same spans.
     pub fn add_to<S: Sum>(&self, sum: &mut S, range: &SummedRange<S>) -> Result<()> {
-        /// Fewer are added up about as fast as they are looked up.
+        /// A sum of fewer entries is added up about as fast as it is looked up in the cache.
         const WORTH_KEEPING: usize = 16;
         // Most ranges are short, and adding their entries is cheaper than reading a sketch's running totals.
         const SHORT: usize = 96;
@@ -240,7 +241,7 @@ impl SortedTable {
         Ok(())
     }
 
-    /// `None` if it takes fewer steps to add up the entries.
+    /// The sum from the running totals. `None` if it takes fewer steps to add up the entries.
     fn sum_by_totals<S: Sum>(&self, range: &SummedRange<S>) -> Result<Option<S>> {
         let (start, end, empty) = (range.start, range.end, &range.empty);
         let [from, to] =
@@ -356,7 +357,7 @@ pub struct SortedTableWriter {
     keyspaces: [Option<Layout>; Keyspace::COUNT],
     running_totals: [TreeWriter; 3],
     totals: Totals,
-    /// The sketch takes many at once faster than one by one.
+    /// Entries that wait for the sketch, which takes many at once faster than one by one.
     unsketched: Vec<Posting>,
     usage: Usage,
     tier: u8,

@@ -1,5 +1,5 @@
-//! Remembers where keys' cards are, since packing a roster needs that for every member, and the index takes several reads
-//! to say it.
+//! Remembers where each key's signer summary is in the log. Packing a roster needs that for every member, and the index
+//! takes several reads to find it.
 
 use hashbrown::HashMap;
 use parking_lot::RwLock;

@@ -1,9 +1,11 @@
-//! A [remnant](super::remnants) as a compaction **carries** it over, to a gap at the start of the new log.
+//! An [undecodable record](super::remnants) as a compaction **carries** it over, to a gap at the start of the new log.
 //!
-//! The record stays byte for byte, beside the position that its checksum covers. The cards that it referred to go
-//! with the old log, and an enrollment may be dropped, so the keys of its members that are known go with it.
+//! The record stays the same byte for byte, and is stored with its old position, which its checksum covers. The signer
+//! summaries that it referred to disappear with the old log, and an enrollment may be dropped. So the keys of those of
+//! its members that are known are stored with it too.
 //!
-//! It has a marker, a length, those three, and a checksum. The marker is that of no record.
+//! A carried record consists of two marker bytes, a length, those three parts, and a checksum. No ordinary record
+//! begins with those marker bytes.
 
 use serde::{Deserialize, Serialize};
 

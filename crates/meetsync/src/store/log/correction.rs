@@ -24,8 +24,8 @@ pub struct Correction {
 }
 
 impl Log {
-    /// For a damaged record that begins at `at`. `None` if one bit does not explain the damage. The search is
-    /// slower if the record `may_be_old`, of format 12 or 13.
+    /// The correction for a damaged record that begins at `at`. `None` if one bit does not explain the damage. The
+    /// search is slower if the record `may_be_old`, which means of format 12 or 13.
     pub(in crate::store) fn correction(&self, at: Position, may_be_old: bool) -> Result<Option<Correction>> {
         let mut bytes = self.bytes_at(at, &mut vec![0; MAX_RECORD_BYTES])?.to_vec();
         let suspects = suspects(at, &bytes, may_be_old);
@@ -70,8 +70,8 @@ impl Log {
     }
 }
 
-/// Within how many bytes the bit must lie. If they still have the shape of a record, it lies within that, even if the
-/// length is wrong.
+/// Within how many of `bytes` the flipped bit must lie. If they still have the shape of a record, the bit lies within
+/// that record, even if its length is wrong.
 fn suspects(at: Position, bytes: &[u8], may_be_old: bool) -> usize {
     let suspects = match UncheckedRecord::parse(at, bytes) {
         Ok(record) if record.is_sound() => 0,

@@ -1,6 +1,8 @@
-//! **Hints**: the first bytes of what a record takes from cards, so that it can be [rebuilt](super::remnants) without them.
+//! **Hints**: the first bytes of what a record takes from signer summaries, so that the record can be
+//! [rebuilt](super::remnants) without those summaries.
 //!
-//! They follow the packed fact: one for the `via`, and one for each member that has a card. Format 13 had none.
+//! The hints follow the packed fact: one for the `via`, and one for each member that has a signer summary. Format 13
+//! had none.
 
 use super::packing::{Card, PackedRecord};
 use crate::fact::Fact;
@@ -34,7 +36,7 @@ impl<'a> Hints<'a> {
         bytes
     }
 
-    /// Those that stand for a card's enrollment, as a `via` and as a member.
+    /// The two hints that stand for a signer summary's enrollment: as a `via`, and as a member.
     pub fn of(card: &'a Card) -> (&'a [u8], &'a [u8]) {
         (&card.id[..VIA_BYTES], &card.key[..MEMBER_BYTES])
     }

@@ -1,9 +1,9 @@
-//! Packs facts for the log: a record stores its new keys and signatures, and refers to earlier records for
-//! the rest.
+//! Packs facts for the log: a record stores its new keys and signatures, and refers to earlier records for the rest.
 //!
-//! Thousands of records can refer to one enrollment of an admin or a device. So its record also has a
-//! **card**, a second copy of all that they need from it, and the index has a third, the **spare card**, which
-//! a card file repeats. A revocation refers to nothing, so it is lost only with its own bytes. `journal/decisions/packing.md` has the reasons.
+//! Thousands of records can refer to one enrollment of an admin or a device. So that enrollment's record also has a
+//! **signer summary**, a second copy of all that those records need from it. The index has a third copy, the **spare
+//! summary**, which a summary file repeats. A revocation refers to nothing, so it is lost only with its own bytes.
+//! `journal/decisions/packing.md` has the reasons.
 
 use std::borrow::Cow;
 
@@ -18,10 +18,11 @@ use crate::fact::{Body, Date, Enrollment, Fact, Guardians, Key, Label, PathConse
 /// How far before a record's own position something lies.
 pub type Distance = u64;
 
-/// Unpacking reads each member's card, and a peer pays only a few bytes to have a roster read. So larger
-/// rosters are stored whole.
+/// Unpacking reads each member's signer summary, and a peer needs only a few bytes to have a roster read. So rosters
+/// with more members than this are stored whole.
 pub const MAX_PACKED_MEMBERS: usize = 64;
-/// Only a record that holds its fact whole is longer. What a thief plants can be, and would be slow to parse.
+/// Only a record that holds its fact whole is longer than this. A false record that a thief plants inside a fact can be
+/// longer, and would be slow to parse.
 pub const MAX_PACKED_BYTES: usize = 3 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +46,7 @@ pub enum PackedRecord<'a> {
         signed: SignedPart,
         team: Option<Cow<'a, Scope>>,
         version: u64,
-        /// The members that have cards, nearest first. Each distance is relative to the one before.
+        /// The members that have signer summaries, nearest first. Each distance is relative to the one before.
         cards: Vec<Distance>,
         others: Vec<[u8; 32]>,
     },
@@ -54,7 +55,7 @@ pub enum PackedRecord<'a> {
     Revocation(SignedPart),
 }
 
-/// The fields that every packed fact has. `rests_on` points to the card of its `via`, or for a revocation to
+/// The fields that every packed fact has. `rests_on` points to the signer summary of its `via`, or for a revocation to
 /// the subkey's enrollment.
 #[derive(Serialize, Deserialize)]
 pub struct SignedPart {
@@ -73,10 +74,10 @@ pub struct SubkeyTerms {
     pub allowance_mb: u32,
 }
 
-/// A card comes directly after its fact. Its length varies with the scope.
+/// A signer summary comes directly after its fact. Its length varies with the scope.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Card<'a> {
-    /// Where to look first for the fact, if the rest of the card is damaged.
+    /// Where to look first for the fact, if the rest of the signer summary is damaged.
     #[serde(with = "postcard::fixint::le")]
     pub fact_len: u16,
     pub key: [u8; 32],
@@ -89,7 +90,7 @@ impl<'a> Card<'a> {
     const FIXED_BYTES: usize = Self::KEY_OFFSET + 64;
     pub const MAX_BYTES: usize = Self::FIXED_BYTES + 2 + MAX_SCOPE_BYTES;
 
-    /// Only the enrollment of an admin or a device has one.
+    /// The signer summary of `fact`. Only the enrollment of an admin or a device has one.
     pub fn of(fact: &'a Fact) -> Option<Self> {
         let body = fact.as_enrollment().filter(|body| body.role != Role::Subkey)?;
         let fact_len = fact.bytes().len() as u16;
@@ -111,7 +112,7 @@ pub trait EarlierRecords {
 
     /// The record of the fact's `via`, if that is an enrollment.
     fn via(&self, fact: &Fact) -> Result<Option<Record>, Self::Error>;
-    /// The position of a card of each member of a roster.
+    /// The position of a signer summary of each member of a roster.
     fn cards_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>, Self::Error>;
 }
 
@@ -120,7 +121,7 @@ impl<'a> PackedRecord<'a> {
         Card::of(fact).map_or(Self::Whole(fact.bytes()), |card| Self::Signer { fact: fact.bytes(), card })
     }
 
-    /// The positions of the cards that it refers to, if it lies at `at`.
+    /// The positions of the signer summaries that it refers to, if it lies at `at`.
     pub fn cards(&self, at: Position) -> Vec<Position> {
         let (signed, steps) = match self {
             Self::Subkey { signed, .. } => (signed, &[][..]),

@@ -13,7 +13,7 @@ use crate::store::files;
 
 /// What [`Records::skim`] gives.
 pub enum Skimmed {
-    /// A subkey's enrollment or a roster, with the position of its author's card.
+    /// A subkey's enrollment or a roster, with the position of its author's signer summary.
     Packed {
         card: Position,
         date: Date,
@@ -28,7 +28,7 @@ pub struct Records {
     end: Position,
     buffer: Vec<u8>,
     buffer_start: Position,
-    /// What begins before this may lie inside a damaged fact.
+    /// A record that begins before this position may lie inside a damaged fact.
     doubtful_until: Position,
     /// A repair stops at the first end of a record from here on, or here if it is crossing damage.
     pause: Position,
@@ -81,9 +81,10 @@ impl Records {
 
     /// The next intact record. It skips only bytes that were read successfully and are not a record.
     ///
-    /// What a thief has planted in a fact may reach over true records, and even have the right checksum: a record
-    /// adds the same to that whatever its nonce is. So near damage it must be well signed, which in format 14 keeps
-    /// it from covering a nonce. [`Self::next_hidden`] finds what it can still cover.
+    /// A false record that a thief has planted inside a fact may reach over true records, and even have the right
+    /// checksum, because a true record adds the same to that checksum whatever its nonce is. So near damage a record
+    /// must be correctly signed, which in format 14 keeps it from covering a nonce. [`Self::next_hidden`] finds what it
+    /// can still cover.
     pub(crate) fn salvage(&mut self) -> Result<Option<Record>> {
         while self.position < self.pause && self.skip_gap() {
             let at = self.position;
@@ -176,7 +177,8 @@ impl Records {
         std::iter::from_fn(move || next().transpose())
     }
 
-    /// The next record, but of a packed one only what it says itself. That takes none of the reads of unpacking it.
+    /// The next record, but of a packed record only what its own bytes say. That needs none of the reads of unpacking
+    /// it.
     pub fn skim(&mut self) -> Result<Option<Skimmed>> {
         if !self.skip_gap() {
             return Ok(None);
@@ -198,7 +200,7 @@ impl Records {
         self.fill_buffer().or_else(|error| self.fail(error))?;
         match UncheckedRecord::parse(self.position, self.bytes_here()) {
             Ok(record) if record.is_sound() => self.position += record.len() as u64,
-            // It is damaged, or of an earlier format.
+            // The record is damaged, or of an earlier format.
             _ => drop(self.next().transpose()?),
         }
         Ok(())

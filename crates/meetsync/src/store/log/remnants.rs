@@ -1,8 +1,9 @@
-//! Rebuilds **remnants**: records whose own bytes are sound, but which refer to cards of which no copy is left.
+//! Rebuilds **undecodable records**: records whose own bytes are sound, but which refer to signer summaries of which no
+//! copy is left.
 //!
-//! They lie in the gaps that a repair has left, or that a compaction has [carried](super::carried) them to. Once the
-//! lost enrollments are back, a remnant's [hints](super::hints) find them. Each remnant is rebuilt by itself, so
-//! nothing that a thief has signed can keep another from it.
+//! They lie in the gaps that a repair has left in the log, or that a compaction has [carried](super::carried) them to.
+//! Once the lost enrollments are back, such a record's [hints](super::hints) find them. Each record is rebuilt by
+//! itself, so nothing that a thief has signed can keep another record from being rebuilt.
 
 use std::ops::Range;
 
@@ -18,7 +19,7 @@ use crate::store::error::{Result, StoreError};
 
 /// About 4,000 records.
 const BYTES_PER_STEP: u64 = 1 << 20;
-/// One is enough, unless members share their hints with other keys. A thief can arrange that among its own.
+/// One try is enough, unless members share their hints with other keys. A thief can arrange that among its own keys.
 const MAX_TRIES_PER_ROSTER: usize = 256;
 
 /// Parts of the log, in ascending order.
@@ -26,29 +27,29 @@ pub type Places = Vec<Range<Position>>;
 
 /// What the store holds now.
 pub trait HeldEnrollments {
-    /// The valid enrollments of admins and devices whose ids begin so.
+    /// The valid enrollments of admins and devices whose ids begin with `prefix`.
     fn signers_with(&self, prefix: &[u8]) -> Result<Vec<Fact>>;
-    /// The enrolled keys that begin so.
+    /// The enrolled keys that begin with `prefix`.
     fn keys_with(&self, prefix: &[u8]) -> Result<Vec<Key>>;
 }
 
 pub struct Remnant<'a> {
-    /// Where it lies now.
+    /// Where the record lies now.
     pub place: Range<Position>,
     pub(super) record: UncheckedRecord<'a>,
-    /// If it was carried, these stand in for the cards of its members.
+    /// If a compaction has carried the record over, these keys stand in for the signer summaries of its members.
     pub(super) carried_keys: Option<Vec<Key>>,
 }
 
 pub enum Rebuilt {
-    /// Its signature is not checked.
+    /// The rebuilt fact. Its signature has not been checked.
     Fact(Fact),
     /// Another try is of no use until one of these hints fits more than so many enrollments or keys.
     Wants(Vec<(Vec<u8>, usize)>),
 }
 
 impl<'a> Remnant<'a> {
-    /// If it is a roster: the hint of its signer, its team unless that is the signer's scope, and its version.
+    /// If the record is a roster: the hint of its signer, its team unless that is the signer's scope, and its version.
     pub fn as_roster(&self) -> Option<(&[u8], Option<&Scope>, u64)> {
         let PackedRecord::Roster { team, version, .. } = &self.record.packed else { return None };
         Some((self.record.hints.via()?, team.as_deref(), *version))
@@ -92,7 +93,7 @@ impl Log {
         Ok(rest)
     }
 
-    /// The parts of `places` that lie in its files, and in no extent.
+    /// The parts of `places` that lie in the log's files, but in no extent.
     fn gaps_within(&self, places: &[Range<Position>]) -> Result<Places> {
         let mut parts = Places::new();
         for [(extent, file), (next, _)] in self.extents.array_windows() {
@@ -128,7 +129,7 @@ impl Log {
             return Ok(subkey.unwrap_or(Rebuilt::Wants(wants)));
         };
         let (on_cards, failed_read) = self.keys_on_cards(remnant);
-        // A card that cannot be read counts only if the roster does not come back without it.
+        // A signer summary that cannot be read counts only if the roster does not come back without it.
         let give_up = |wants| failed_read.map_or(Ok(Rebuilt::Wants(wants)), Err);
         let mut members: Vec<Vec<Key>> = Vec::new();
         for hint in record.hints.members() {
@@ -150,8 +151,9 @@ impl Log {
         roster.map_or_else(|| give_up(wants), Ok)
     }
 
-    /// A member whose card is left need not be enrolled now: its sponsor may be the one that was lost. It also returns
-    /// why a card could not be read, unless a repair has given that one up.
+    /// The keys of a roster's members whose signer summaries are left. Such a member need not be enrolled now, since
+    /// its sponsor's enrollment may be the one that was lost. It also returns why a summary could not be read, unless a
+    /// repair has given that summary up.
     pub(super) fn keys_on_cards(&self, remnant: &Remnant) -> (Vec<Key>, Option<StoreError>) {
         if let Some(keys) = &remnant.carried_keys {
             return (keys.clone(), None);

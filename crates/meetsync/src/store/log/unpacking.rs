@@ -9,14 +9,14 @@ use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster,
 use crate::platform::work;
 use crate::store::error::StoreError;
 
-/// Cards within this many bytes of each other are fetched by one read. A team is often enrolled all at once.
+/// Signer summaries within this many bytes of each other are fetched by one read. A team is often enrolled all at once.
 const NEARBY_CARDS_BYTES: u64 = 8 << 10;
 
 /// Which of an enrollment's two copies to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SignerSource {
     Cards,
-    /// The fact if it is intact, and otherwise the card. For each member of a roster, either may be the
+    /// The fact if it is intact, and otherwise the signer summary. For each member of a roster, either may be the
     /// damaged one.
     FactsOrCards,
 }
@@ -52,7 +52,7 @@ impl SignerInfo {
 pub struct RecordUnpacker<'a> {
     pub log: &'a Log,
     pub source: SignerSource,
-    /// The members that were found on cards.
+    /// The members that were found in signer summaries.
     pub members: Vec<(Key, Position)>,
 }
 
@@ -62,7 +62,7 @@ impl RecordUnpacker<'_> {
             |distance: u64| at.checked_sub(distance).filter(|_| distance > 0).ok_or(UnpackError::Garbled);
         match packed {
             PackedRecord::Whole(fact) => Fact::decode(fact).map_err(|_| UnpackError::Garbled),
-            // No signature covers the card, and later records will rest on it.
+            // No signature covers the signer summary, and later records will rest on it.
             PackedRecord::Signer { fact, card } => Fact::decode(fact)
                 .ok()
                 .filter(|fact| Card::of(fact).as_ref() == Some(card))
@@ -82,7 +82,8 @@ impl RecordUnpacker<'_> {
                 self.read_members(&distances.map(before).collect::<Result<Vec<_>>>()?)?;
                 let keys = self.members.iter().map(|(key, _)| *key).chain(others.iter().copied().map(Key));
                 let roster = Roster::new(team.as_deref().cloned().unwrap_or(signer.scope), *version, keys);
-                // No signature covers a repeated member, so those would let a planted record reach as far as it likes.
+                // No signature covers a repeated member, so repeats would let a planted record reach as far as its
+                // thief likes.
                 if roster.members.len() != cards.len() + others.len() {
                     return Err(UnpackError::Garbled);
                 }
@@ -109,7 +110,7 @@ impl RecordUnpacker<'_> {
         self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
     }
 
-    /// The bytes of the card that belongs at `at`.
+    /// The bytes of the signer summary that belongs at `at`.
     pub fn card(&self, at: Position) -> Result<Vec<u8>> {
         let SignerInfo { fact_len, key, id, scope } = self.signer(at)?;
         Ok(Card { fact_len, key: key.0, id: id.0, scope: scope.as_str() }.to_bytes())
@@ -151,8 +152,8 @@ impl RecordUnpacker<'_> {
         card.and_then(SignerInfo::of).ok_or(UnpackError::Garbled)
     }
 
-    /// The intact fact that ends at `end`. Any part of its card may be damaged, so if the card's id does not
-    /// match, the signatures decide.
+    /// The intact fact that ends at `end`. Any part of its signer summary may be damaged, so if the signer summary's id
+    /// does not match, the signatures decide.
     fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
         work::note_read().map_err(StoreError::from)?;
         let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));

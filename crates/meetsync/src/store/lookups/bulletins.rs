@@ -23,7 +23,7 @@ pub struct BulletinContents {
 }
 
 impl BulletinContents {
-    /// The places that it takes.
+    /// How many places of a bulletin these contents take.
     pub fn names(&self) -> usize {
         self.keys.len() + Bulletin::NAMES_PER_VOUCHER * self.vouched.len()
     }
@@ -46,9 +46,9 @@ impl View {
 
     /// The revoked admins and devices that have a live enrollment below `top`, in at most `room` places.
     ///
-    /// If they are more, the room is shared out among its children, and the key of a child whose share does not
-    /// suffice stands for its whole subtree. So a thief who revokes many keys hides only its own. The rest of that share
-    /// vouches for the subtree's unrevoked members.
+    /// If there are more, the room is shared out among the children of `top`, and the key of a child whose share does
+    /// not suffice stands for its whole subtree. So a thief who revokes many keys affects only its own subtree. The
+    /// rest of that share vouches for the subtree's unrevoked members.
     pub fn revoked_members_below(&self, top: &Subtree, room: usize) -> Result<BulletinContents> {
         let marks_below = |subtree: &Subtree| Tier::RevokedMembers.subtree(subtree);
         let (mut own, mut children, mut rest) = (Vec::new(), Vec::new(), marks_below(top));

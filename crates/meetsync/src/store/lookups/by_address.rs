@@ -27,8 +27,8 @@ const FIRST_STEPS: usize = 1024;
 pub struct Item {
     pub id: FactId,
     pub address: Address,
-    /// The position of the fact. For a mark, that of an enrollment in its slot; for a root's mark, that of
-    /// its revocation or notice.
+    /// The position of the fact. For a marker, it is the position of an enrollment in the marker's slot. For a root's
+    /// marker, it is that of the root's revocation or notice.
     pub at: Position,
 }
 
@@ -36,14 +36,14 @@ pub struct Item {
 #[derive(Default)]
 pub struct Named {
     pub items: Vec<Item>,
-    /// The short ids for which it found nothing, in the order given.
+    /// The short ids for which no item was found, in the order given.
     pub others: Vec<[u8; 8]>,
-    /// It has read the whole span, so the others are not there.
+    /// The search has read the whole span, so the `others` are not there.
     pub is_exhaustive: bool,
 }
 
 impl Item {
-    /// The item by which to send the enrollment of this mark. Its id is still the mark's.
+    /// The item by which to send the enrollment of this marker. Its id is still the marker's.
     pub(crate) fn into_enrollment(self) -> Self {
         Self { address: address::shifted(&(self.address.clone()..self.address), 1).start, ..self }
     }
@@ -66,7 +66,7 @@ impl View {
             self.index.add_to(dead.get_or_insert_with(|| empty.clone()), &part, empty)?;
         }
         dead.inspect(|dead| sum.subtract(dead));
-        // A meeting would divide such a span for ever.
+        // An impossible sum counts as damage, since a meeting would divide such a span for ever.
         let sum = Some(sum).filter(S::is_possible).ok_or_else(|| damaged("the index's counts do not add up"));
         self.context.health.watch(sum)
     }
@@ -137,7 +137,7 @@ impl View {
     pub fn latest_facts(&self, span: &Span, most: usize) -> Result<Vec<FactId>> {
         let (mut postings, steps) =
             (Vec::new(), most.saturating_mul(STEPS_PER_ITEM).max(Sketch::STRIDE as usize));
-        // A mark's position is that of its enrollment, and says nothing of when the key was revoked.
+        // A marker's position is that of its enrollment, and says nothing of when the key was revoked.
         for part in [Tier::Members, Tier::Rest]
             .iter()
             .filter_map(|tier| overlap(&address::trimmed(span), &tier.span()))
@@ -155,8 +155,8 @@ impl View {
         Ok(self.items_passing(span, most, usize::MAX)?.expect("the steps are unlimited"))
     }
 
-    /// Where the facts of `span` are that lie from `start` on in the log, given that there are `count` and none is cut off.
-    /// They are in the newest tables, so the others are seldom read.
+    /// The positions of the facts of `span` that lie from `start` on in the log, given that there are `count` of them
+    /// and none is cut off. They are in the newest tables, so the other tables are seldom read.
     pub(crate) fn positions_from(&self, span: &Span, start: Position, count: u64) -> Result<Vec<Position>> {
         let mut found = std::collections::BTreeSet::new();
         if count > 0 {
@@ -222,7 +222,7 @@ impl View {
         let mut items = Vec::new();
         for record in self.listed(schema::ids().starting_with(short))? {
             let Record { fact, at, .. } = record?;
-            // A root's mark may be listed at a notice that is not valid.
+            // A root's marker may be listed at a notice that is not valid.
             let is_valid = || self.get(&fact.id()).map(|held| held.is_some());
             if fact.id().0.starts_with(short)
                 && fact.via().is_some()
@@ -234,7 +234,7 @@ impl View {
                     at,
                 });
             } else if let Some(mark) = self.mark_at(&fact, at)?.filter(|mark| mark.id.0.starts_with(short)) {
-                // A sponsor can grind an enrollment whose id has the same prefix as its mark would have.
+                // A sponsor can grind an enrollment whose id has the same prefix as its marker would have.
                 let may_be_own_entry = fact.id().0.starts_with(&short[..ID_BYTES]);
                 if !may_be_own_entry
                     || self.index.scan(&schema::items().with(&mark.address))?.entry().is_some()
@@ -256,7 +256,7 @@ impl View {
             return Ok(Named { others: shorts.to_vec(), ..Named::default() });
         }
         let mut sought: HashSet<u64> = shorts.iter().copied().map(u64::from_be_bytes).collect();
-        // Each one that is found pays for further steps, so little is spent on ids that are not held at all.
+        // Each id that is found allows further steps, so little is spent on ids that are not held at all.
         let (mut items, mut steps) = (Vec::new(), FIRST_STEPS + shorts.len());
         let visit = |address: &[u8], Posting { id, at, .. }| {
             if sought.remove(&id.short()) {
@@ -272,7 +272,7 @@ impl View {
         Ok(Named { items, others, is_exhaustive })
     }
 
-    /// The same view, in which a lookup of any of `shorts` passes by the tables that lack it.
+    /// The same view, in which a lookup of any of `shorts` skips the tables that lack it.
     pub fn probed_for(&self, shorts: &[[u8; 8]]) -> Result<Self> {
         let hash = |short: &[u8; 8]| schema::ids().starting_with(short).first_chunk().copied();
         let mut view = self.clone();
@@ -280,8 +280,8 @@ impl View {
         Ok(view)
     }
 
-    /// The mark that an enrollment gets once its key is revoked. Given a revocation, the mark that its key
-    /// gets if it is a root.
+    /// The marker that an enrollment gets once its key is revoked. Given a revocation, the marker that its key gets if it
+    /// is a root.
     pub fn mark_at(&self, fact: &Fact, at: Position) -> Result<Option<Item>> {
         let Some(key) = fact.subject() else { return Ok(None) };
         let (sponsor, role) = match fact.as_enrollment() {

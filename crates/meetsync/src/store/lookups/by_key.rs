@@ -32,7 +32,7 @@ impl View {
         self.index.find(&schema::revocations().with(key), |at| Ok(Some(at)))
     }
 
-    /// The same for every revoked key, in the order of the keys.
+    /// As [`Self::revoked_at`], for every revoked key, in the order of the keys.
     pub(crate) fn revocation_positions(
         &self,
     ) -> Result<impl Iterator<Item = Result<(Key, Position)>> + use<'_>> {
@@ -97,7 +97,7 @@ impl View {
         }
     }
 
-    /// False if it has no enrollment as an admin or a device. It reads no record.
+    /// False if `key` has no enrollment as an admin or a device. It reads no record.
     pub(crate) fn may_be_member(&self, key: &Key) -> Result<bool> {
         let scan = self.index.scan(&schema::enrollments().with(key))?;
         Ok(scan.rest().is_some_and(|(role, _)| role != [Role::Subkey as u8]))
@@ -180,7 +180,7 @@ impl View {
         scan.next_position()
     }
 
-    /// The enrollments of all the keys that begin so.
+    /// The enrollments of all the keys that begin with `prefix`.
     pub fn enrollments_with_prefix(
         &self,
         prefix: &[u8; SHORT_BYTES],
@@ -233,7 +233,7 @@ impl View {
         self.listed(schema::latest_revocations())
     }
 
-    /// Those that revoked any key, newest first.
+    /// The records that revoked any key, newest first.
     pub(crate) fn latest_revocations(&self) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
         self.listed(schema::revoked_members())
     }

@@ -15,7 +15,7 @@ pub struct Mention {
     pub key: Key,
     pub version: u64,
     pub what: Mentioned,
-    /// The mark (`View::signed_under`) of its edit, so edits that share it are live or cut off together.
+    /// What its edit was signed under (`View::signed_under`). Edits that share this value are live or cut off together.
     pub via: [u8; SHORT_BYTES],
     pub at: Position,
 }
@@ -24,7 +24,7 @@ pub struct Mention {
 pub enum Mentioned {
     Dropped,
     Added,
-    /// It took the place of an earlier key of its device.
+    /// The key took the place of an earlier key of its device.
     Replacing,
     ReplacedBy(Key),
 }
@@ -71,7 +71,7 @@ impl View {
         Ok(std::iter::from_fn(move || scan.next_position().transpose()))
     }
 
-    /// The same, each with its fact.
+    /// As [`Self::positions_of_kind`], each position with its fact.
     pub fn facts_of_kind(
         &self,
         signer: &Subtree,
@@ -83,7 +83,7 @@ impl View {
     /// The first `most` keys directly below the last of `sponsor` in whose subtrees there is such a fact, of whatever kind.
     pub(crate) fn children_with_kinds(&self, sponsor: &Subtree, most: usize) -> Result<Vec<Key>> {
         let (mut scan, mut children) = (self.index.scan(&schema::kinds().within(sponsor))?, Vec::new());
-        // The sponsor's own sort first.
+        // The sponsor's own facts sort first.
         scan.skip_to(&successor(&schema::kinds().with(sponsor)))?;
         while let Some(entry) = scan.entry().filter(|_| children.len() < most) {
             let child = entry
@@ -129,7 +129,7 @@ impl View {
         std::array::from_fn(|at| bytes[at])
     }
 
-    /// The entries by which those find a valid `fact` that is signed under `chain`.
+    /// The index entries by which the lookups above find a valid `fact` that is signed under `chain`.
     pub(in crate::store) fn entries_by_kind(&self, fact: &Fact, chain: &Subtree) -> Result<Vec<IndexKey>> {
         let (kind, via) = match (fact.body(), fact.via()) {
             (Body::Notice(_), Some(via)) => (Notice::KIND, via),

@@ -1,4 +1,4 @@
-//! Telling apart the keys that share the eight bytes by which the index knows them.
+//! Tells apart the keys that share the eight bytes by which the index knows them.
 //!
 //! A thief can enroll a key any number of times, and then name made-up keys that begin like it, in a roster or in a
 //! forged revocation. So the enrollments with one beginning are gone through once, and not once for each name.
@@ -17,7 +17,8 @@ use crate::store::index::schema;
 use crate::store::log::{Position, Record};
 use crate::store::view::View;
 
-/// To have one long walk forgotten, a thief must ask about as many other keys, which pays for it again.
+/// How many long walks are cached. To have one forgotten, a thief must ask about this many other keys, which costs the
+/// thief as much as repeating the walk costs the device.
 const REMEMBERED: usize = 4096;
 /// A shorter walk is cheaper to repeat than to keep.
 const WORTH_KEEPING: usize = 4;
@@ -29,9 +30,10 @@ pub(in crate::store) struct CollisionCache(Cache<[u8; SHORT_BYTES], Arc<PrefixWa
 
 #[derive(Clone, Default)]
 struct PrefixWalk {
-    /// It has seen every enrollment before this.
+    /// The walk has seen every enrollment before this position.
     end: Position,
-    /// Real keys that begin alike take billions of tries each, so these are few.
+    /// The first enrollments of each key in each role. Real keys that begin alike take billions of tries each, so there
+    /// are few.
     firsts: HashMap<Key, [Option<Position>; ROLES.len()]>,
 }
 

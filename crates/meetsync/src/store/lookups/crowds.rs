@@ -1,9 +1,10 @@
-//! Ranks the latest revocations of roots, admins and devices so that no **crowd** hides one from elsewhere. A crowd is a
-//! subtree from which many have come in a row. `journal/decisions/around-crowds.md` has the reasons.
+//! Ranks the latest revocations of roots, admins and devices, so that no **crowd** hides a revocation from elsewhere. A
+//! crowd is a subtree from which many revocations have come in a row. `journal/decisions/around-crowds.md` has the
+//! reasons.
 //!
-//! Each revocation has a **weight**: that of the most crowded subtree above it. Its **rank** is the number of later ones
-//! that are not much heavier. So a flood never pushes back a lighter revocation, and honest bulk work keeps its own order.
-//! The ranks only guide what a meeting sends first.
+//! Each revocation has a **weight**, which is that of the most crowded subtree above it. Its **rank** is the number of
+//! later revocations that are not much heavier. So a flood never pushes back a lighter revocation, and honest bulk work
+//! keeps its own order. The ranks only guide what a meeting sends first.
 
 use std::cmp::Reverse;
 use std::sync::OnceLock;
@@ -16,8 +17,9 @@ use crate::store::{KeyFilter, Position, Result, View};
 
 /// A revocation that lies this close behind its key's enrollment in the log came together with it.
 pub(crate) const TOGETHER_BYTES: Position = 4 << 10;
-/// A subtree's revocations are in a row while no more of the log lies between one and the next. The log grows with the
-/// fleet, as honest revocations do, so those that a team gathers over years make no crowd.
+/// A subtree's revocations count as being in a row while at most this much of the log lies between one and the next.
+/// The log grows with the fleet, as honest revocations do, so the revocations that a team gathers over years make no
+/// crowd.
 const IN_A_ROW_BYTES: Position = 4 << 20;
 /// The most that a child adds to its parent's load. So a flooded team does not make a crowd of its region.
 const MOST_OF_CHILD: usize = 4;
@@ -27,13 +29,13 @@ const USUAL_LOAD: [usize; 3] = [usize::MAX, 256, 4];
 const ALIKE: u8 = 2;
 /// No list has enough entries for a weight of 2 to this power.
 const BEYOND_KNOWN_KEYS: u8 = 16;
-/// A tally counts weights above 2 to this power apart.
+/// A tally counts the revocations with weights above 2 to this power separately, as crowded.
 const HEAVIEST_UNCROWDED: u8 = 5;
-/// So many revocations of new keys, or from crowds, make a flood.
+/// This many revocations of new keys, or from crowds, count as a flood.
 const LEAST_FLOOD: usize = 10;
-/// A tally goes back to the date of so many revocations.
+/// A tally covers the dates of this many revocations.
 const TALLIED: usize = 32;
-/// So many of the first ranks are reordered by their dates.
+/// This many of the first ranks are reordered by their dates.
 const DATED: usize = 12;
 
 /// The first bytes of a key. A thief cannot match a given key's.
@@ -57,15 +59,16 @@ struct Entry {
     sponsors: Vec<Step>,
     /// The key came together with its revocation, so most peers either do not know it or have both.
     is_key_new: bool,
-    /// As it was when entries were last evicted. Otherwise many crowds would look light again, each with its few places.
+    /// The entry's weight when entries were last evicted. Without it, many crowds would look light again, since each
+    /// keeps only a few places.
     remembered: Weight,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Weight {
-    /// Its binary logarithm, rounded up.
+    /// The weight's binary logarithm, rounded up.
     class: u8,
-    /// Of the subtree that gives it.
+    /// The depth of the subtree that gives the weight.
     depth: u8,
 }
 
@@ -81,9 +84,10 @@ struct Standing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tally {
     pub since: Date,
-    /// Outside the crowds.
+    /// The revocations outside the crowds.
     pub count: u8,
-    /// Within them, up to 255: an honest crate, or the junk of a thief who has enrolled its keys in advance.
+    /// The revocations within the crowds, up to 255. They may be those of a lost crate of devices, or the junk of a
+    /// thief who has enrolled keys in advance.
     pub crowded: u8,
     /// Many new keys or crowds' keys have lately been revoked. Unless that holds on one side, the sketches do better.
     pub is_flooded: bool,
@@ -92,8 +96,8 @@ pub struct Tally {
 }
 
 impl Crowds {
-    /// Adds the revocation `at` that position, whose key has the `first_subtree` and was first `enrolled_at` another.
-    /// The list keeps at least about the last `burst` that are outside the crowds.
+    /// Adds the revocation that lies `at` that position. Its key has the `first_subtree`, and its first enrollment lies
+    /// at `enrolled_at`. The list keeps at least about the last `burst` revocations that are outside the crowds.
     pub fn insert(
         &mut self,
         (at, date): (Position, Date),
@@ -138,7 +142,7 @@ impl Crowds {
         places.into_iter().map(|place| self.entries[place].at).collect()
     }
 
-    /// Those are spared, so that a crowd that has paused is not forgotten.
+    /// The latest entry of each crowd. Eviction spares those, so that a crowd that has paused is not forgotten.
     fn latest_of_each_crowd(&self) -> impl Iterator<Item = usize> {
         let weight = |place: &usize| self.standings()[*place].weight;
         (0..self.entries.len()).rev().filter(move |place| weight(place).class > ALIKE).unique_by(
@@ -209,7 +213,8 @@ impl Crowds {
                     .fold(self.weight_of(below, load, depth), Weight::max);
                 children.push((&*below, load, own.class));
             }
-            // A child does not answer for much heavier siblings, or a few thieves would make a crowd of their region.
+            // A child is not weighed together with much heavier siblings, or a few thieves would make a crowd of their
+            // whole region.
             children.sort_by_key(|(.., class)| *class);
             let (mut counted, mut load, mut remembered) = (children.iter().peekable(), 0, Weight::default());
             for (below, _, class) in &children {
@@ -293,7 +298,7 @@ mod tests {
 
     const MEGABYTE: Position = 1 << 20;
 
-    /// Those of a thief's key, by the numbers of the thief and of the key.
+    /// The sponsors of a thief's key, by the numbers of the thief and of the key.
     type Sponsors = fn(u32, u32) -> Vec<u32>;
 
     /// A log in which every key was enrolled long ago, and dates follow positions.

@@ -20,7 +20,7 @@ pub(in crate::store) struct CutOffCache(RwLock<Known>);
 
 #[derive(Default)]
 struct Known {
-    /// It holds for the views whose last revocation is there.
+    /// The cache is valid for the views whose last revocation lies at this position.
     last_revocation: Option<Position>,
     by_via: HashMap<FactId, bool>,
 }

@@ -1,4 +1,4 @@
-//! Looks up **heads**. A chain's head for a team is the highest version that it has signed.
+//! Looks up **roster heads**. A chain's head for a team is the highest version that the chain has signed for that team.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -30,12 +30,13 @@ pub struct RosterHead {
 #[derive(Clone, Default)]
 pub(in crate::store) struct RecentRosters {
     positions: Arc<VecDeque<Position>>,
-    /// It has dropped none from here on.
+    /// No roster from this position on has been dropped from the list.
     whole_from: Position,
 }
 
 impl RecentRosters {
-    /// After more, a meeting with a partial device looks up each signer's heads again, which is then about as quick.
+    /// After more rosters than this, a meeting with a partial device looks up each signer's heads again, which is then
+    /// about as quick.
     const MOST: usize = 2048;
 
     pub fn push(&mut self, at: Position) {
@@ -77,7 +78,7 @@ impl RosterHead {
 }
 
 impl View {
-    /// It takes one seek, however many versions there are. The chain may be cut off.
+    /// The head of `chain` for `team`. It takes one seek, however many versions there are. The chain may be cut off.
     pub fn head(&self, chain: &Subtree, team: &Scope) -> Result<Option<RosterHead>> {
         let mut scan = self.rosters_by(team, chain)?;
         let Some(first) = scan.next_listing()? else { return Ok(None) };

@@ -2,7 +2,8 @@
 
 use crate::fact::Key;
 
-/// With 32 keys it takes one other key in a thousand for one of them. Keys are random, so their bytes are the hashes.
+/// With 32 keys in it, the filter mistakes one other key in a thousand for one of them. Keys are random, so their own
+/// bytes serve as the hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyFilter(pub [u8; Self::BYTES]);
 

@@ -10,12 +10,12 @@ pub(crate) struct LatestDecisions {
     pub membership: Option<(Position, Subtree)>,
     /// A revocation of any key, with its author.
     pub revocation: Option<(Position, Key)>,
-    /// Of either kind, signed on this device. No other's fact can hide it.
+    /// A fact of either kind that was signed on this device. No other device's fact can hide it.
     pub own: Option<Position>,
 }
 
 impl LatestDecisions {
-    /// This device has signed those from `start` on.
+    /// Records that this device has itself signed the facts from `start` on.
     pub(in crate::store) fn claim_from(&mut self, start: Position) {
         let latest = self.membership.as_ref().map(|it| it.0).max(self.revocation.map(|it| it.0));
         self.own = latest.filter(|at| *at >= start).or(self.own);

@@ -16,8 +16,8 @@ use crate::store::index::{Scan, schema};
 use crate::store::log::Position;
 use crate::store::view::{EnrollmentLink, View};
 
-/// To evict one long search, a thief must ask about this many other keys, and those bytes pay for repeating
-/// it.
+/// How many long searches are cached. To evict one, a thief must ask about this many other keys, which costs the thief
+/// as much as repeating the search costs the device.
 const REMEMBERED: usize = 4096;
 /// A shorter search is cheaper to repeat than to keep.
 const WORTH_KEEPING: usize = 4;
@@ -47,7 +47,7 @@ pub(in crate::store) struct SearchCache(Cache<(Key, [u8; 32]), SearchProgress>);
 
 #[derive(Clone, Copy, Default)]
 struct SearchProgress {
-    /// It holds for the views whose logs end here or later.
+    /// This progress is valid for the views whose logs end here or later.
     as_of: Position,
     /// For each role, no matching enrollment lies before this position.
     from: [Position; 3],

@@ -14,9 +14,9 @@ const SAMPLED_IDS: usize = 32 << 10;
 const MOST_SPARSE: u64 = 16;
 
 pub struct NewestFacts {
-    /// It has only the tables that hold them, so it is good for nothing else.
+    /// A view of only the tables that hold the newest facts, so it is good for nothing else.
     view: View,
-    /// Where they lie in the log.
+    /// Where the newest facts lie in the log.
     pub positions: std::ops::Range<Position>,
 }
 
@@ -26,7 +26,8 @@ impl View {
         self.totals.each_ref().map(|totals| totals.counts.count)
     }
 
-    /// About the last `count` facts of the last tier before position `end`, which is recent, and the marks that came with them.
+    /// About the last `count` facts of the last tier before position `end`, which is recent, and the markers that came
+    /// with them.
     pub fn newest_facts(&self, count: u64, end: Position) -> Result<NewestFacts> {
         let tables = self.index.tables.iter().rev().map(|table| Index::of([table.clone()]));
         let (mut lacking, mut start, mut sources) = (count, end, 0_usize);
@@ -76,8 +77,8 @@ impl NewestFacts {
         self.view.cuts(span, most)
     }
 
-    /// Offers the position and the cost of each one in `span` to `take`, until that declines one or it has taken so many
-    /// `steps`. Returns what is left of the span. Some may have been cut off, and a mark may be older.
+    /// Offers the position and the cost of each one in `span` to `take`, until that declines one or it has taken so
+    /// many `steps`. Returns what is left of the span. Some may have been cut off, and a marker may be older.
     pub fn walk(
         &self,
         span: &Span,
@@ -89,7 +90,7 @@ impl NewestFacts {
             && *address < *span.end
         {
             let is_among_them = state == ItemState::Live
-                // A mark's position is that of its enrollment.
+                // A marker's position is that of its enrollment.
                 && (Tier::of(address).holds_marks() || self.positions.contains(&at));
             // An address can have several entries, and the next walk must get further than this one.
             if (steps == 0 && *address > *span.start) || (is_among_them && !take(at, cost)) {

@@ -16,7 +16,7 @@ impl View {
         Ok(self.index.scan(&schema::pending())?.entry().is_some())
     }
 
-    /// The facts that were pending for want of `missing`.
+    /// The facts that were pending because `missing` had not arrived.
     pub fn waiting_for(&self, missing: &FactId) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
         self.listed(schema::pending().with(missing))
     }
@@ -32,9 +32,10 @@ impl View {
         Ok(facts)
     }
 
-    /// At most about `most_bytes` of them, from the index entry `from` on, and the entry at which to go on.
+    /// As [`Self::overdue`], but at most about `most_bytes` of facts, from the index entry `from` on. It also returns
+    /// the entry at which to go on.
     pub fn overdue_from(&self, from: &[u8], most_bytes: usize) -> Result<(Vec<Fact>, Option<Vec<u8>>)> {
-        /// Those that were released long ago take time too.
+        /// Entries of facts that were released long ago take time to read too, so their number is bounded as well.
         const MOST_ENTRIES: usize = 4096;
         let (mut facts, mut bytes, mut entries) = (Vec::new(), 0, 0);
         let mut scan = self.index.scan(&schema::pending())?;
@@ -54,8 +55,8 @@ impl View {
         Ok((facts, scan.entry().map(<[u8]>::to_vec)))
     }
 
-    /// The fact of this entry, unless it is held by now. A bad sector under one that was released long ago must not stop
-    /// every answer, so where a record cannot be read, the index says that.
+    /// The fact of this entry, unless it is held as valid by now. A bad sector under a fact that was released long ago
+    /// must not stop every answer. So if a record cannot be read, the index decides whether it was released.
     fn unless_released(&self, fields: &[u8], at: Position) -> Result<Option<Fact>> {
         let unless_held =
             self.read(at).and_then(|Record { fact, .. }| Ok(self.get(&fact.id())?.is_none().then_some(fact)));
@@ -127,7 +128,8 @@ impl View {
         self.for_each_pending(|at, author| _ = pending.insert(at, author)).map(|()| pending)
     }
 
-    /// After damage they can be most of the store. It is only for showing, so it does without a record that cannot be read.
+    /// How many facts are pending. After damage they can be most of the store. The count is only for display, so a
+    /// record that cannot be read does not make it fail.
     pub fn count_pending(&self) -> Result<usize> {
         let mut count = 0;
         self.visit_pending(Self::may_have_come, |_, _| count += 1).map(|()| count)

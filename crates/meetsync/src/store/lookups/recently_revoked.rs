@@ -1,8 +1,8 @@
 //! The most recently revoked roots, admins and devices, which a meeting announces first.
 //!
-//! The list is capped, and the cap is shared fairly down the tree, so a thief's revocations push out only its
-//! own. A stolen admin's own include those of its team's real devices, so half of a team's places go to the keys that
-//! were enrolled first: a thief can make any number of new keys, but no old one.
+//! The list is capped, and the cap is shared fairly down the tree, so a thief's revocations push out only others of the
+//! same subtree. A stolen admin's subtree includes her team's real devices. So half of a team's places go to the keys
+//! that were enrolled first: a thief can make any number of new keys, but no old one.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -74,7 +74,7 @@ impl RecentlyRevoked {
         let by_recency_alone = if level < WITHIN_TEAM { BY_RECENCY_ALONE } else { 1 };
         let spared = places.len().saturating_sub(by_recency_alone) / 2;
         let mut by_seniority = Vec::new();
-        // The newest stays in any case.
+        // The newest entry stays in any case.
         for &place in &places[1..] {
             by_seniority.push((if spared > 0 { self.0[place].enrolled_at(&enrolled_at)? } else { 0 }, place));
         }
@@ -82,14 +82,14 @@ impl RecentlyRevoked {
         Ok(by_seniority[spared..].iter().map(|(_, place)| *place).max().unwrap_or(places[0]))
     }
 
-    /// Its places, newest first, and its level. It descends into the child with the most entries for as long as that
-    /// has more than its share, which is one at the lower levels.
+    /// The busiest subtree's places, newest first, and its level. The search descends into the child with the most
+    /// entries for as long as that child has more than its share, which is one entry at the lower levels.
     fn busiest_subtree(&self) -> (Vec<usize>, usize) {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
             let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
-            // They agree on all that is above this level. Nobody can make two keys share 15 bytes, and one number
-            // sorts several times as fast as a key, which counts in a flood.
+            // These entries agree on all keys above this level. Nobody can make two keys share 15 bytes, and one number
+            // sorts several times as fast as a key, which matters in a flood.
             let share = |place: &usize| {
                 let chain = &self.0[*place].first_subtree;
                 let key = chain.get(level).map_or(0, |key| u128::from_be_bytes(key.0.as_chunks().0[0]));
@@ -191,8 +191,8 @@ fn in_turns(entries: Vec<&Subtree>, level: usize) -> Vec<&Subtree> {
 struct ShareOfList<'a> {
     /// The chain down to that level.
     top: &'a [Key],
-    /// Whether they lie below the last key of `top`. That key's own revocation has a share apart, which its thief
-    /// cannot fill.
+    /// Whether the entries lie below the last key of `top`. That key's own revocation has a separate share, which its
+    /// thief cannot fill.
     is_below: bool,
 }
 

@@ -12,14 +12,15 @@ use crate::store::view::View;
 const MARKS_AT_ONCE: usize = 4096;
 
 impl View {
-    /// A **quiet** revocation is in force, but is not held: it is not listed, and is not offered if an enrollment of
-    /// its key came first. It may be a thief's junk. Once its key has a live enrollment, it is added again.
+    /// Whether `record` is a **quiet** revocation. Such a revocation is in force, but does not count as held: it is not
+    /// listed, and is not offered to peers if an enrollment of its key came first. It may be a thief's junk. Once its
+    /// key has a live enrollment, the revocation is added again.
     pub fn is_quiet(&self, record: &Record) -> Result<bool> {
         Ok(record.pending && record.fact.via().is_none() && self.get(&record.fact.id())?.is_none())
     }
 
-    /// Whether the quiet revocation of `key` in `record` came before any enrollment of that key, as it does from a full
-    /// subtree. A refused thief can plant only those of keys that are enrolled already.
+    /// Whether the quiet revocation of `key` in `record` came before any enrollment of that key, as it does when it
+    /// comes from a full subtree. A refused thief can plant only revocations of keys that are enrolled already.
     pub fn came_unenrolled(&self, key: &Key, record: &Record) -> Result<bool> {
         Ok(record.is_excess || self.first_enrollment(key)?.is_none_or(|link| record.at < link.at))
     }
@@ -34,7 +35,7 @@ impl View {
         Ok(())
     }
 
-    /// The first few live marks of `span`, which then begins behind them.
+    /// The first few live markers of `span`. `span` is changed to begin behind them.
     pub fn next_marks(&self, span: &mut Span) -> Result<Vec<Item>> {
         let marks = self.items(span, MARKS_AT_ONCE)?;
         if let Some(last) = marks.last() {

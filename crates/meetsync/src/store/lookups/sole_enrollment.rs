@@ -32,7 +32,7 @@ impl SoleEnrollments {
 }
 
 impl View {
-    /// The enrollment of such a key. `None` says nothing.
+    /// The enrollment of `key`, if it is such a usual key. `None` allows no conclusion.
     pub(crate) fn sole_live_enrollment(&self, key: &Key) -> Result<Option<Arc<EnrollmentLink>>> {
         let Some(point) = self.cache_point().filter(|_| !self.roots.contains(key)) else { return Ok(None) };
         if let Some(known) = self.cached_enrollment(key) {

@@ -1,8 +1,9 @@
 //! Gets past a sector of the log that stays unreadable, without writing over it.
 //!
-//! A failed read makes its sectors **suspects**. One that fails many probes in a row, while the disk works otherwise, is
-//! **set aside**: a stand-in of zeros takes its reads and writes, and is repaired like any damage. No number of probes
-//! tells a sector that is gone from one that will be back. So if it can ever be read again, a repair takes its facts back.
+//! A failed read makes its sectors **suspects**. A suspect that fails many probes in a row, while the disk works
+//! otherwise, is **set aside**: a stand-in of zeros takes its reads and writes, and is repaired like any damage. No
+//! number of probes can tell a sector that is gone from one that will be back. So if the sector can ever be read again,
+//! a repair takes its facts back.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -22,12 +23,12 @@ use crate::store::log::{Position, SEGMENTS};
 use crate::store::manifest::MANIFEST;
 use crate::store::{Store, files};
 
-/// If it is lost, its sectors are found and set aside again.
+/// The file that lists the bad sectors. If it is lost, those sectors are found and set aside again.
 const NOTE: &str = "bad-sectors";
 const SECTOR_BYTES: u64 = 4096;
-/// Two or three minutes of a daemon's.
+/// A daemon makes this many probes in two or three minutes.
 const PROBES_TO_SET_ASIDE: u32 = 20;
-/// So many more are probed behind a failed read, for as long as they fail too.
+/// Up to this many further sectors are probed behind a failed read, for as long as they fail too.
 const SECTORS_AHEAD: u64 = 256;
 
 /// By file and offset.
@@ -35,9 +36,9 @@ type Sectors = BTreeMap<(String, u64), Sector>;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Sector {
-    /// With the probes that it has failed.
+    /// A suspect, with the number of probes that it has failed.
     Suspect(u32),
-    /// With its stand-in, which is empty until it is written.
+    /// A sector that is set aside, with its stand-in, which is empty until it is written.
     Aside(Vec<u8>),
 }
 
@@ -47,10 +48,10 @@ pub(in crate::store) struct BadSectors(Arc<Shared>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    /// Held while they are changed, which takes slow reads.
+    /// Held while the sectors are changed, which takes slow reads.
     changing: Mutex<()>,
     sectors: Mutex<Sectors>,
-    /// Spares the usual read a lock.
+    /// Lets the usual read skip the lock.
     has_any_aside: AtomicBool,
     failed_read: Mutex<Option<(String, Range<u64>)>>,
     /// The uptime from which an answer looks at the sectors that are aside.
@@ -67,7 +68,7 @@ impl Store {
         self.bad_sectors.0.has_any_aside.load(Ordering::Acquire)
     }
 
-    /// Makes a repair due if that sets a sector aside.
+    /// Probes the suspects, and makes a repair due if that sets a sector aside.
     pub(crate) fn probe_suspects(&self) {
         if self.bad_sectors.probe_suspects() {
             drop(self.health().watch::<()>(Err(damaged("a sector of the log stays unreadable"))));
@@ -128,7 +129,8 @@ impl BadSectors {
         self.0.sectors.lock().iter().filter(|(_, it)| it.is_aside()).map(|(at, _)| at.clone()).collect()
     }
 
-    /// Returns whether it has set any aside. A probe counts only once it is noted, which shows that the disk works.
+    /// Probes the suspects, and returns whether it has set any aside. A probe counts only once it is recorded on disk,
+    /// which shows that the disk works.
     pub fn probe_suspects(&self) -> bool {
         let _alone = self.0.changing.lock();
         let (aside, mut sectors) = (self.aside().len(), self.0.sectors.lock().clone());
@@ -149,7 +151,8 @@ impl BadSectors {
         self.save(sectors).is_ok() && self.aside().len() > aside
     }
 
-    /// An outage of the whole disk never lets another file be read between two reads that fail.
+    /// Whether the sector fails both before and after another file could be read. An outage of the whole disk never
+    /// looks like that.
     fn is_bad(&self, name: &str, offset: u64) -> bool {
         let Ok(file) = self.0.disk.open(name) else { return false };
         let fails = || files::read(&*file, offset, SECTOR_BYTES as usize).is_err();
@@ -173,7 +176,8 @@ impl BadSectors {
         for place in self.those_back() {
             Progress::remove(&*self.0.disk)?;
             self.0.disk.sync_names()?;
-            // A disk replaces a weak sector when it is written. Otherwise that could come and go without end.
+            // A disk replaces a weak sector when it is written. Without this write, the sector could come and go
+            // without end.
             if let Ok((file, bytes)) = self.read(&place.0, place.1) {
                 drop(file.write_at(&bytes, place.1).and_then(|()| file.sync()));
             }
@@ -182,7 +186,7 @@ impl BadSectors {
         self.save(sectors)
     }
 
-    /// Makes them durable, and then puts them in force. It leaves out those of files that are gone.
+    /// Makes `sectors` durable, and then puts them in force. It leaves out the sectors of files that are gone.
     fn save(&self, mut sectors: Sectors) -> Result<()> {
         let disk = &*self.0.disk;
         sectors

@@ -17,7 +17,8 @@ pub(super) struct Copies<'a> {
 impl<'a> Copies<'a> {
     pub fn create(disk: &'a dyn Disk, start: Position, nonce_key: &'a NonceKey) -> Result<Self> {
         let file = disk.create(&SEGMENTS.name(start))?;
-        // The copy hides any damage, so it begins with a byte that is no record, to have it verified.
+        // Copying hides any damage. So the segment begins with a byte that is no record, which makes a repair verify
+        // its facts.
         file.write_at(&[0], 0)?;
         let written = Extent { segment: start, start, end: start + 1 };
         Ok(Self { disk, nonce_key, file, written, log_checksum: LogChecksum::default() })
@@ -33,12 +34,12 @@ impl<'a> Copies<'a> {
         Ok(())
     }
 
-    /// A record that began inside another. A thief may have chosen its flags, so it counts against the allowances.
+    /// Adds a record that began inside another. A thief may have chosen its flags, so it counts against the allowances.
     pub fn add_hidden(&mut self, record: Record) -> Result<()> {
         self.add(Record { is_excess: false, ..record })
     }
 
-    /// Makes it durable.
+    /// Makes the segment durable.
     pub fn sync(&self) -> Result<()> {
         self.file.sync()?;
         Ok(self.disk.sync_names()?)

@@ -13,7 +13,8 @@ use crate::store::{StoreId, files};
 
 const NOTE: &str = "damage";
 
-/// The store and its last repair or compaction, after which an older note says nothing; and the damage.
+/// The store's id, the position of its last repair or compaction, and the damage. A note from before that repair or
+/// compaction says nothing.
 type Note = (StoreId, Position, String);
 
 /// From now on, damage that `health` learns of is noted.
@@ -23,7 +24,7 @@ pub fn keep(disk: &Arc<dyn Disk>, manifest: &Header, health: &Health) {
         let note: Note = (id, rebuilt_at, what.to_owned());
         if let Ok(bytes) = postcard::to_stdvec(&note)
             && files::write_whole(&*disk, NOTE, bytes).is_err()
-            // An empty one takes no room.
+            // An empty note takes no room, so even a full disk may take it.
             && let Err(error) = disk.create(NOTE).and_then(|_| disk.sync_names())
         {
             tracing::warn!(%error, "could not note the damage, so a restart may forget it");

@@ -1,6 +1,6 @@
-//! Names the rosters that damage has taken, so that no older one answers in their place.
+//! Names the rosters that damage has destroyed, so that no older roster answers in their place.
 //!
-//! The old index still lists them. A thief chooses none of its bytes, unlike those of a damaged log.
+//! The old index still lists them. A thief chooses none of the index's bytes, unlike those of a damaged log.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -16,13 +16,13 @@ use crate::store::{Listing, Store, Subtree, View};
 
 /// The first bytes of the hash of a roster's members.
 pub(crate) type MembersHint = [u8; Listing::HASH_PREFIX_BYTES];
-/// It gets `None` for records that no index names, which may have been any rosters.
+/// Gets the lost rosters, or `None` for lost records that no index names, which may have been any rosters.
 pub(in crate::store) type LossHandler = Box<dyn Fn(Option<Vec<RosterName>>) + Send + Sync>;
 
 /// What is known of a roster without its bytes.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct RosterName {
-    /// The signer's.
+    /// The signer's chain.
     pub chain: Subtree,
     pub team: Scope,
     pub version: u64,
@@ -66,7 +66,7 @@ impl Store {
 }
 
 impl View {
-    /// Whether it holds that roster. Without `members`, any of that signer and version will do.
+    /// Whether the store holds that roster. Without `members`, any roster of that signer and version will do.
     pub(crate) fn has_roster(
         &self,
         chain: &Subtree,
@@ -78,7 +78,7 @@ impl View {
         scan.skip_down_to(version)?;
         let mut next = || scan.next_listing().map(|next| next.filter(|it| it.version == version));
         let Some(first) = next()? else { return Ok(false) };
-        // Two are a conflict, which no third changes.
+        // Two lists are a conflict, which no third list changes.
         Ok(members.is_none_or(|members| first.members.starts_with(&members)) || next()?.is_some())
     }
 }

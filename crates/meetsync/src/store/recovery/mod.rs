@@ -1,6 +1,7 @@
-//! Gets a damaged store back. `damage_note` remembers the damage across a start, and `repair` runs the steps: get past
-//! `bad_sectors`, put back what is known (`restoring`), read what is left (`salvage`) and build a new index (`reindexing`).
-//! `progress` lets a later start go on from there, and `lost_rosters` names what answers must wait for.
+//! Recovers a damaged store. `damage_note` remembers the damage across a start, and `repair` runs the steps: get past
+//! `bad_sectors`, put back what is known (`restoring`), read what is left (`salvage`) and build a new index
+//! (`reindexing`). `progress` lets a later start continue from there, and `lost_rosters` names the rosters that answers
+//! must wait for.
 
 pub(super) mod bad_sectors;
 pub(super) mod copies;

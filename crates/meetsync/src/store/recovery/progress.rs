@@ -35,13 +35,13 @@ pub(in crate::store) enum Stage {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(in crate::store) struct Packed {
-    /// How much of the old log has been taken.
+    /// How much of the old log has been copied.
     pub taken: Position,
     pub log_checksum: LogChecksum,
     /// The old log has had records of format 12, so the records that would have referred to them were stored
     /// whole. Pack them now.
     pub packs_all: bool,
-    /// The length of the gap for remnants, with which the new log begins.
+    /// The length of the gap for undecodable records, with which the new log begins.
     pub carried_bytes: u64,
 }
 
@@ -73,7 +73,7 @@ impl Progress {
     pub fn write(&self, disk: &dyn Disk, owner: Owner) -> Result<()> {
         let note = (owner, outline_of_log(disk, self.at)?, self);
         match files::write_whole(disk, NOTE, postcard::to_stdvec(&note).map_err(std::io::Error::other)?) {
-            // The job may fit all the same.
+            // The job goes on without its note, since its own files may fit all the same.
             Err(StoreError::Full) => Ok(()),
             written => written,
         }

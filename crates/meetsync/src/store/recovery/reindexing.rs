@@ -29,7 +29,7 @@ pub(in crate::store) struct Reindexed {
     /// Where the intact records are.
     pub closed: Vec<Extent>,
     pub has_unconverted_records: bool,
-    /// The cards that have outlived their own records.
+    /// The signer summaries that have outlived their own records.
     stranded: BTreeSet<Position>,
     next: Place,
     /// Where the search for hidden records goes on. Set from the first sign of damage to the end of its segment.
@@ -80,7 +80,7 @@ impl Store {
             view.end = record.at;
             view.index_record(record)?;
         } else {
-            // A repair may find a fact twice, and records may refer to either card.
+            // A repair may find a fact twice, and records may refer to either signer summary.
             view.index_card_of(record);
         }
         Ok(())
@@ -130,7 +130,7 @@ struct Run<'a> {
     view: View,
     done: Reindexed,
     copies: Option<Copies<'a>>,
-    /// Since the last note.
+    /// The steps since the last progress note.
     steps: u64,
 }
 
@@ -138,7 +138,7 @@ impl Run<'_> {
     /// Hidden records go to a new segment at `copies_start`.
     fn index_segment(&mut self, segment: &Extent, copies_start: Option<Position>) -> Result<()> {
         if self.done.closed.last().is_none_or(|last| last.segment < segment.segment) {
-            // Even with no intact record, it may have a card that others need.
+            // Even a segment with no intact record may have a signer summary that other records need.
             self.done.closed.push(Extent { end: segment.start, ..*segment });
             (self.done.next, self.done.search) = (Place::at(segment.start), None);
         }
@@ -224,8 +224,8 @@ impl Run<'_> {
     }
 }
 
-/// Gives a spare to each card that `record` refers to and that has outlived its own record, so that it has two copies
-/// again. `stranded` has those that were seen before.
+/// Makes a spare copy of each signer summary that `record` refers to and that has outlived its own record, so that the
+/// summary has two copies again. `stranded` has the summaries that were seen before.
 fn spare_stranded_cards(
     view: &mut View,
     record: &Record,

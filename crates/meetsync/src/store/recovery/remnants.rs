@@ -1,4 +1,5 @@
-//! The search for the records that referred to enrollments which a repair has lost, and the note of how it stands.
+//! Searches for the undecodable records, which referred to enrollments that a repair has lost, and records how that
+//! search stands.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,23 +16,24 @@ use crate::store::log::{Card, HeldEnrollments, Hints, Places, Position, Rebuilt,
 use crate::store::view::View;
 use crate::store::{Lineage, Store};
 
-/// It has the latest [`RemnantSearch`]. If it is lost or old, more is searched.
+/// The file with the latest [`RemnantSearch`]. If it is lost or old, more is searched.
 const NOTE: &str = "remnant-search";
-/// Remnants that lie closer than this share one place, which so takes in no sector that holds none of them.
+/// Undecodable records that lie closer than this share one place in the list. So a place covers no sector that holds
+/// none of them.
 const SECTOR_BYTES: u64 = 4096;
 
-/// The first pass follows a repair or a compaction, and reads all the gaps. A later one reads only the remnants that
-/// are left, and only when an enrollment has come that one of them wants.
+/// The state of the search. The first pass follows a repair or a compaction, and reads all the gaps in the log. A later
+/// pass reads only the undecodable records that are left, and only when an enrollment has come that one of them needs.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RemnantSearch {
     pub lineage: Lineage,
-    /// No enrollment before this asks for another pass.
+    /// No enrollment before this position calls for another pass.
     checked_up_to: Position,
     /// What this pass has yet to read.
     unread: Places,
-    /// Where it has found remnants that still lack something.
+    /// Where this pass has found records that still cannot be decoded.
     left: Places,
-    /// The hints that those wait for, each with how many enrollments or keys fitted it and did not help.
+    /// The hints that those records wait for, each with how many enrollments or keys fitted it and did not help.
     wanted: BTreeMap<Vec<u8>, usize>,
 }
 
@@ -48,7 +50,7 @@ impl RemnantSearch {
         !self.left.is_empty()
     }
 
-    /// Whether a step is due. It begins another pass if that is.
+    /// Whether a step is due. It begins another pass if one is due.
     pub fn is_due(&mut self, view: &View) -> Result<bool> {
         if self.unread.is_empty() && self.has_any_left() && self.checked_up_to < view.end {
             if self.has_news(view)? {
@@ -59,7 +61,8 @@ impl RemnantSearch {
         Ok(!self.unread.is_empty())
     }
 
-    /// Another enrollment of the same key is no news, or a thief could ask for passes without end.
+    /// Whether an enrollment has come that fits a wanted hint. Another enrollment of the same key does not count, or a
+    /// thief could cause passes without end.
     fn has_news(&self, view: &View) -> Result<bool> {
         let mut scan = view.index.scan(&schema::spare_cards())?;
         scan.skip_to(&schema::spare_cards().with(self.checked_up_to))?;
@@ -104,7 +107,7 @@ impl RemnantSearch {
     }
 }
 
-/// What roster it claims to be, under each admin who could have signed that.
+/// Which roster an undecodable record claims to be, under each admin who could have signed it.
 fn names_of(remnant: &Remnant, view: &View) -> Result<Vec<RosterName>> {
     let Some((via, team, version)) = remnant.as_roster() else { return Ok(Vec::new()) };
     let mut names = Vec::new();
@@ -140,12 +143,13 @@ impl View {
 }
 
 impl Store {
-    /// Otherwise every lost card was put back, and so only a thief can have written what looks like a remnant.
+    /// Whether a repair had to do without the index. If not, every lost signer summary was put back, and so only a
+    /// thief can have written what looks like an undecodable record.
     pub(crate) fn has_lost_index(&self) -> bool {
         self.manifest_cache.read().losses.has_lost_index
     }
 
-    /// As it was last noted.
+    /// The search as it was last recorded.
     pub(crate) fn remnant_search(&self) -> Result<RemnantSearch> {
         // In this order the view is never the older of the two.
         let (lineage, view) = (self.lineage(), self.view()?);
@@ -153,13 +157,13 @@ impl Store {
         Ok(noted.unwrap_or_else(|| RemnantSearch::of_all_gaps(lineage, &view)))
     }
 
-    /// Call it only once the facts of its steps are durable. It only saves work.
+    /// Records the search, which only saves work. Call it only once the facts of its steps are durable.
     pub(crate) fn note_remnant_search(&self, search: &RemnantSearch) {
         drop(self.write_note(NOTE, search));
     }
 
-    /// For a store that is to replace `old`, and has all its facts. If it lacks that of a remnant, its log is rewritten
-    /// to make a gap for those.
+    /// Copies the undecodable records of `old` to this store, which is to replace `old` and has all its facts. If this
+    /// store lacks the fact of any such record, its log is rewritten to make a gap for those records.
     pub(crate) fn carry_over_remnants(&self, old: &Store) -> Result<()> {
         if old.carry_remnants(&old.view()?, &self.view()?, 0, |_, _| Ok(()))? > 0 {
             self.rewrite_log(Keep::AllAndRemnantsOf(old), None, &mut |_, _| ())?;
@@ -167,8 +171,8 @@ impl Store {
         if old.view()?.was_rebuilt() { self.mark_rebuilt() } else { Ok(()) }
     }
 
-    /// Gives `write` the remnants of `old` whose facts `held` lacks, in the form for a new log that begins at `start`,
-    /// with their offset in it. Returns how many bytes they take.
+    /// Gives `write` the undecodable records of `old` whose facts `held` lacks, in the form for a new log that begins
+    /// at `start`, with their offset in it. Returns how many bytes they take.
     pub(in crate::store) fn carry_remnants(
         &self,
         old: &View,
@@ -202,7 +206,7 @@ impl Store {
         Ok(len)
     }
 
-    /// Whether there is a remnant that maintenance can take back, or may once the device has caught up.
+    /// Whether there is an undecodable record that maintenance can take back, or may once the device has caught up.
     pub(in crate::store) fn has_remnants_to_keep(&self, view: &View) -> Result<bool> {
         let mut search = RemnantSearch::of_all_gaps(self.lineage(), view);
         while view.may_have_remnants() && !search.unread.is_empty() {

@@ -32,7 +32,7 @@ impl Store {
     pub(in crate::store) fn repair(&self) -> Result<()> {
         self.check_folder()?;
         let attempt = || match self.go_on_repairing() {
-            // What an earlier run had done may have been damaged since.
+            // What an earlier run had done may have been damaged since, so the next attempt starts afresh.
             Err(error @ StoreError::Damaged(_)) => Progress::remove(&*self.disk).and(Err(error)),
             result => result,
         };
@@ -48,7 +48,7 @@ impl Store {
         let (_no_commit, mut appender) = (self.commits.pause(), self.appender.lock());
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
-        // The old index names the records up to here. Only the second folder names the rosters behind it.
+        // The old index names the records up to here. Only the second folder names the rosters beyond this position.
         let listed = self.current.read().end.max(manifest.indexed).max(manifest.segment);
         if what.starts_with(opening::NOT_REWRITTEN) {
             let health = Arc::new(damaged.after_repair());
@@ -66,7 +66,8 @@ impl Store {
             }
         }
         if what == NOT_UNDONE && manifest.damage.is_none() {
-            // The old log is whole, and has taken no commit since. The new one would pass for half of a commit.
+            // The old log is whole, and has taken no commit since. The compaction's new log would pass for half of a
+            // commit, so it is removed.
             manifest.write(disk)?;
             manifest.remove_discarded(disk)?;
         }
@@ -86,7 +87,7 @@ impl Store {
         let read_progress = |manifest: &Manifest| {
             Progress::read(disk, manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)))
         };
-        // It was the same in the run that restored it, so restore it again before taking that for a loss.
+        // It was the same log in the run that restored it, so restore it again before taking the difference for a loss.
         if !is_same_log
             && (manifest.caught_up || manifest.made_with.is_some())
             && read_progress(&manifest).is_some()
@@ -105,11 +106,11 @@ impl Store {
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let known = Head::end_known_to(self.options.second_disk.as_deref(), manifest.id);
-        // The second folder may speak of a log that an old copy has replaced, so it does not show what is synced.
+        // The second folder may describe a log that an old copy has replaced, so it does not show what is synced.
         let synced = written.max(manifest.indexed);
         let acknowledged = synced.max(known);
         let mut segments = self.segments(manifest.network, acknowledged)?;
-        // Read it again, since segments may have moved.
+        // Read the progress note again, since segments may have moved.
         let earlier = read_progress(&manifest);
         if earlier.is_none() {
             manifest.remove_other_tables(disk, None)?;
@@ -181,10 +182,11 @@ impl Store {
         Ok(())
     }
 
-    /// If a repair fails at this step, the next must begin with it, or it would take the old head for a sign of lost facts.
+    /// Moves the log head to the repaired store's new segment. If a repair fails at this step, the next repair must
+    /// begin with it, or it would take the old head for a sign of lost facts.
     fn move_head_if_behind(&self, manifest: &Manifest) -> Result<()> {
         if self.jobs.lock().is_head_behind {
-            // One that has been lost since is left to the repair.
+            // A head that has been lost since is left to the repair.
             unless_damaged(Head::move_to(&*self.disk, manifest.id, manifest.segment))?;
             self.jobs.lock().is_head_behind = false;
         }
@@ -308,7 +310,8 @@ impl Store {
     }
 }
 
-/// A flush takes its sum of checksums from the disk, so it may have taken in a bit that has been put right since.
+/// Whether two sums of checksums differ by one flipped bit at most. A flush takes its sum from the disk, so the sum may
+/// include a flipped bit that has been corrected since.
 fn is_within_one_bit(sum: u32, other: u32) -> bool {
     sum.wrapping_sub(other).min(other.wrapping_sub(sum)).count_ones() <= 1
 }

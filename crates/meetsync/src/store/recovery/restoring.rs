@@ -1,10 +1,11 @@
 //! The first step of a repair: puts back in the log the bytes that are known to have been there.
 //!
-//! One flipped bit in a record is found by its checksum, and costs nothing. Wider damage costs the records that it
-//! hit, but the cards among them are put back from their spares in the index, so what refers to them can still be read.
+//! One flipped bit in a record is found by its checksum, and costs nothing. Wider damage costs the records that it hit.
+//! But the signer summaries among them are put back from their spare copies in the index, so the records that refer to
+//! them can still be read.
 //!
-//! Only bytes that belong to no intact record are written. A snapshot that shares the file shares the damage, and
-//! so is mended too.
+//! Only bytes that belong to no intact record are written. A snapshot that shares the file shares the damage, and so is
+//! mended too.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -21,11 +22,11 @@ use crate::store::log::{Extent, Log, MAX_RECORD_BYTES, Place, Position, SEGMENTS
 use crate::store::manifest::Manifest;
 use crate::store::view::View;
 
-/// What follows lasting damage may lie inside a thief's fact, which could ask for hundreds of long searches for a
-/// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record,
-/// and the slower search of earlier formats is given up.
+/// What follows lasting damage may lie inside a thief's fact, which could cause hundreds of long searches for a flipped
+/// bit. So after this many searches have failed in a segment, each further failure suspends them for the length of one
+/// record, and the slower search for earlier formats is given up.
 const FREE_SEARCHES: usize = 8;
-/// It pauses after so much unbroken damage, which it has to search at every byte.
+/// Restoring pauses after this much unbroken damage, which it has to search at every byte.
 const DAMAGE_PER_PAUSE: u64 = 2 << 20;
 
 pub(super) struct Restoring<'a> {
@@ -36,7 +37,7 @@ pub(super) struct Restoring<'a> {
     /// The searches that have failed in the current segment, and where the next may begin.
     failures: usize,
     search_from: Position,
-    /// What it could not restore, in order, since that was last taken.
+    /// The parts that could not be restored, in order, since this list was last taken.
     lost: Vec<Range<Position>>,
 }
 
@@ -124,11 +125,11 @@ impl<'a> Restoring<'a> {
                     self.search_from = damage + MAX_RECORD_BYTES as u64;
                 }
             }
-            // It looks beyond that pause, for the cards and the records that lie across it.
+            // The search looks beyond that pause, for the signer summaries and the records that lie across it.
             let paused = damage + DAMAGE_PER_PAUSE;
             let limit = segment.end.min(paused + 2 * MAX_RECORD_BYTES as u64);
             let mut next = self.next_record(&log, damage..limit, segment)?;
-            // What looked lost may only have been waiting for these cards.
+            // What looked lost may only have been waiting for these signer summaries.
             if self.restore_cards(damage..next.unwrap_or(limit))? {
                 next = self.next_record(&log, damage..limit, segment)?;
             }
@@ -169,7 +170,7 @@ impl<'a> Restoring<'a> {
         Ok(intact.into_iter().chain(known).min())
     }
 
-    /// Says whether there were any.
+    /// Writes back the signer summaries that lay in the `damaged` range, and returns whether there were any.
     fn restore_cards(&self, damaged: Range<Position>) -> Result<bool> {
         // Where no record ever was, as between two segments, the index is left unread: it may be what has failed.
         if damaged.end <= damaged.start + 1 || !self.extents.iter().any(|it| it.segment < damaged.end) {
@@ -179,13 +180,14 @@ impl<'a> Restoring<'a> {
             |at: Position| self.extents.iter().map(|it| it.segment).rfind(|segment| *segment <= at);
         let cards = self.spare_cards(damaged)?.into_iter().into_group_map_by(|(at, _)| segment_of(*at));
         for (segment, cards) in cards.iter().sorted() {
-            // Even if the bytes look right: after a sync that failed, they may be only in the page cache.
+            // Write them even if the bytes look right: after a sync that failed, they may be only in the page cache.
             segment.map_or(Ok(()), |segment| self.write(segment, cards))?;
         }
         Ok(!cards.is_empty())
     }
 
-    /// Those that lie wholly in `range`, from as much of the index as is intact, and from the card files if that is not all.
+    /// The spare signer summaries that lie wholly in `range`. They come from as much of the index as is intact, and
+    /// from the summary files if part of the index is not.
     fn spare_cards(&self, range: Range<Position>) -> Result<Cards> {
         if self.is_of_another_store()? {
             return Ok(Vec::new());
@@ -217,7 +219,8 @@ impl<'a> Restoring<'a> {
         Ok(cards)
     }
 
-    /// Files of another log, as from before a wipe, would have cards written over the last copies of the true ones.
+    /// The index tables, if they belong to this log. Files of another log, as from before a wipe, would have wrong
+    /// signer summaries written over the last copies of the true ones.
     fn tables_of_this_log(&self) -> Result<Vec<Arc<SortedTable>>> {
         let Self { disk, manifest, .. } = *self;
         let open = |number: &u64| SortedTable::open(disk, *number, ReadContext::new(Health::silent()));
@@ -228,7 +231,7 @@ impl<'a> Restoring<'a> {
         Ok(if are_others { Vec::new() } else { tables })
     }
 
-    /// All of them, or none.
+    /// All the summary files if they belong to this log, and otherwise none.
     fn card_files_of_this_log(&self) -> Result<Vec<CardFile>> {
         let Self { disk, manifest, .. } = *self;
         let open = |number: &u64| SortedTable::open_cards(disk, *number, ReadContext::new(Health::silent()));
@@ -238,7 +241,8 @@ impl<'a> Restoring<'a> {
         Ok(if fingerprint == manifest.indexing.fingerprint { files } else { Vec::new() })
     }
 
-    /// Whether the manifest is. If only the ids differ, the head may be the file that does not belong.
+    /// Whether the manifest belongs to another store. If only the ids differ, the head may be the file that does not
+    /// belong.
     fn is_of_another_store(&self) -> Result<bool> {
         let Self { disk, manifest, .. } = *self;
         Ok(unless_damaged(Head::read(disk))?.is_some_and(|(head, _)| head.store != manifest.id)

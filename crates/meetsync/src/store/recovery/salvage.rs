@@ -29,16 +29,16 @@ impl<'a> Salvage<'a> {
         Self { records, options, may_be_damaged, well_signed: VecDeque::new() }
     }
 
-    /// Where to go on, once it has given all its records.
+    /// Where to go on, once all the records have been returned.
     pub fn place(&self) -> Place {
         self.records.place()
     }
 
-    /// The next record that may be indexed in `view`, which has all before it.
+    /// The next record that may be indexed in `view`, which has all the records before it.
     pub fn next(&mut self, view: &View) -> Result<Option<Record>> {
         loop {
             while let Some(record) = self.well_signed.pop_front() {
-                // One that waits is judged when it is set free.
+                // A pending fact is checked later, when it is released.
                 let waits = record.pending && record.fact.via().is_some();
                 if waits
                     || view.missing(&record.fact)?.is_some()

@@ -1,8 +1,8 @@
 //! The second folder's [acknowledgement](crate::store::head), with the names of rosters behind it.
 //!
-//! The file has the head, a [`Summary`] under a checksum that covers that head too, and then [frames](Frame). A commit
-//! appends a frame if it has rosters, and writes the head and the summary in place. That needs no room, so a full disk
-//! can still say that a name is missing.
+//! The file has the log head, a [`Summary`] under a checksum that covers that head too, and then [frames](Frame). A
+//! commit appends a frame if it has rosters, and overwrites the head and the summary in place. Overwriting needs no
+//! room, so even a full disk can record that a name is missing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,7 +19,7 @@ use crate::store::head::{ACKNOWLEDGEMENT, Head};
 use crate::store::{Position, RosterName, StoreId};
 
 const FRAMES_AT: u64 = 128;
-/// A fold is due when the file has doubled, and has grown by this much besides.
+/// A **fold**, which rewrites the file as one frame, is due when the file has doubled, and has also grown by this much.
 const SLACK_BYTES: u64 = 256 << 10;
 /// Only a file that cannot be folded grows so far.
 const MAX_BYTES: u64 = 64 << 20;
@@ -29,9 +29,9 @@ pub(super) const UNKNOWN_STORE: StoreId = StoreId::MAX;
 pub struct SecondHead {
     disk: Arc<dyn Disk>,
     network: NetworkId,
-    /// Whether its sync gets a thread.
+    /// Whether the file's sync gets a thread.
     may_spawn: bool,
-    /// `None` until it has been opened.
+    /// `None` until the file has been opened.
     state: Mutex<Option<State>>,
     is_fold_due: AtomicBool,
 }
@@ -49,7 +49,7 @@ pub(super) struct Summary {
     network: NetworkId,
     /// The store that was last checked against the names. Any other has taken its place, and may lack what it held.
     pub checked_store: StoreId,
-    /// Some roster has been held that no frame names.
+    /// The device has held some roster that no frame names.
     pub has_hole: bool,
     /// Where the frames end, and where they ended after the last fold.
     end: u64,
@@ -83,7 +83,7 @@ impl SecondHead {
             }
             Some(_) => blank,
             None if read.as_ref().is_ok_and(Vec::is_empty) && !self.has_folder_been_used() => blank,
-            // It is lost or damaged, or an earlier release has written it.
+            // The summary is lost or damaged, or an earlier release has written the file.
             None => Summary {
                 checked_store: head.map_or(UNKNOWN_STORE, |head| head.store),
                 has_hole: true,
@@ -94,7 +94,8 @@ impl SecondHead {
         State { file, head, summary, unnamed_until: 0 }
     }
 
-    /// The seal, and the files with revocations, are made after this one. Those end in the network's number.
+    /// Whether the folder has files that are made after this one: the stamp, and the files with revocations, whose
+    /// names end in the network's number.
     fn has_folder_been_used(&self) -> bool {
         let network = format!("-{:016x}", self.network.short());
         let is_later = |name: &String| name == SEAL || name.ends_with(&network);
@@ -114,13 +115,14 @@ impl SecondHead {
         self.is_fold_due.load(Ordering::Relaxed)
     }
 
-    /// For records that are durable in the log, and have no roster. Nothing is synced.
+    /// Writes the head for records that are durable in the log, and include no roster. Nothing is synced.
     pub(in crate::store) fn acknowledge(&self, head: Head) {
         self.state.lock().iter_mut().for_each(|state| state.acknowledge(head));
     }
 
-    /// The same with a sync, which runs beside `write_own_head`. Only that can fail the commit, and then this is taken back,
-    /// or a start would conclude that the store has lost it. `names` is `None` if they could not be looked up.
+    /// As [`Self::acknowledge`], but with a sync, which runs beside `write_own_head`. Only `write_own_head` can fail
+    /// the commit. This acknowledgement is then taken back, or a start would conclude that the store has lost the
+    /// commit. `names` is `None` if they could not be looked up.
     pub(in crate::store) fn acknowledge_beside(
         &self,
         head: Head,
@@ -147,7 +149,7 @@ impl SecondHead {
         written
     }
 
-    /// Returns whether that is durable.
+    /// Writes the head with a sync, and returns whether it is durable.
     pub(in crate::store) fn acknowledge_durably(&self, head: Head) -> bool {
         self.change(|state| state.head = Some(head))
     }
@@ -167,7 +169,7 @@ impl SecondHead {
         })
     }
 
-    /// Adds what the file has to `names`, and returns whether it has no hole.
+    /// Adds the file's names to `names`, and returns whether the file names every roster that it should.
     pub(super) fn read_into(&self, names: &mut Names) -> Result<bool> {
         self.state.lock().as_mut().map_or(Ok(true), |state| self.read_frames(state, names))
     }
@@ -184,7 +186,8 @@ impl SecondHead {
         Ok(!state.summary.has_hole)
     }
 
-    /// Appends those of `names` that it lacks, which it reads into `present`. So a full disk fails this only if some are new.
+    /// Appends those of `names` that the file lacks, after reading its own into `present`. So a full disk makes this
+    /// fail only if some names are new.
     pub(super) fn add(&self, names: Names, mut present: Names) -> Result<()> {
         let mut state = self.state.lock();
         let Some(state) = state.as_mut().filter(|_| !names.is_empty()) else { return Ok(()) };
@@ -224,7 +227,8 @@ impl SecondHead {
         replaced
     }
 
-    /// Returns whether a fold was due. If it fails, the next roster or start has it tried again.
+    /// Returns whether a fold was due, and clears that flag. If the fold then fails, the next roster or start makes it
+    /// due again.
     pub(super) fn take_due_fold(&self) -> bool {
         self.is_fold_due.swap(false, Ordering::Relaxed)
     }
@@ -251,13 +255,13 @@ impl State {
         Ok(())
     }
 
-    /// The store works without its second folder.
+    /// A failure is ignored, since the store works without its second folder.
     fn acknowledge(&mut self, head: Head) {
         self.head = Some(head);
         drop(self.write_start());
     }
 
-    /// Returns whether that has worked.
+    /// Writes and syncs the head and the summary, and returns whether that has worked.
     fn write_durably(&self) -> bool {
         self.write_start().is_ok() && self.file.sync().is_ok()
     }
@@ -294,12 +298,12 @@ fn read_all(disk: &dyn Disk) -> Result<Vec<u8>> {
     files::read(&*file, 0, file.size()?.min(MAX_BYTES) as usize)
 }
 
-/// For a second folder that moves.
+/// Copies the file, for a second folder that moves.
 pub(in crate::store) fn copy(from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     files::replace(to, ACKNOWLEDGEMENT, &read_all(from)?)
 }
 
-/// Its length, its bytes and their checksum.
+/// A frame as it is written: its length, its bytes and their checksum.
 fn framed(frame: &Frame, at: u64) -> Result<Vec<u8>> {
     let body = postcard::to_stdvec(frame).map_err(std::io::Error::other)?;
     let mut bytes = [&(body.len() as u32).to_le_bytes()[..], &body].concat();

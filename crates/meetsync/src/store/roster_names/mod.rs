@@ -1,8 +1,8 @@
 //! The second folder keeps the **names** of the highest rosters that the device has held.
 //!
-//! A store that is wiped, restored or damaged can then say which rosters it lacks, and no older one answers in their place.
-//! The names lie behind that folder's copy of the head, which every commit syncs anyway. `journal/decisions/roster-names.md`
-//! has the reasons.
+//! A store that is wiped, restored or damaged can then say which rosters it lacks, so that no older roster answers in
+//! their place. The names follow that folder's copy of the log head, which every commit syncs anyway.
+//! `journal/decisions/roster-names.md` has the reasons.
 
 mod file;
 mod names;
@@ -26,7 +26,7 @@ pub(crate) struct HeldRosters {
 }
 
 impl Store {
-    /// `None` if the store is known to hold all that is named.
+    /// The named rosters against which the store must be checked. `None` if the store is known to hold all of them.
     pub(crate) fn rosters_to_check(&self, view: &View) -> Result<Option<HeldRosters>> {
         let is_due = || self.has_replaced_another() || !self.is_caught_up();
         let Some(second) = self.options.second_head.as_ref().filter(|_| is_due()) else { return Ok(None) };
@@ -37,7 +37,7 @@ impl Store {
         Ok(Some(HeldRosters { names, may_have_lost_unnamed: has_loss && (has_unnamed || !is_whole) }))
     }
 
-    /// What the store lacks of those is durably awaited.
+    /// Records that the store has been checked. Each named roster that it lacks must be durably awaited by now.
     pub(crate) fn note_rosters_checked(&self) {
         let Some(second) = &self.options.second_head else { return };
         if self.has_replaced_another() {
@@ -46,7 +46,8 @@ impl Store {
         second.fold_if_needed();
     }
 
-    /// If the file with the names was lost alone, this store still has all that it named. The seals must have been checked.
+    /// If only the file with the names was lost, this store still has every roster that the file named, and counts as
+    /// checked. The folder stamps must have been checked first.
     pub(crate) fn stand_in_for_lost_names(&self) {
         let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
         if summary.is_some_and(|(_, it)| it.checked_store == file::UNKNOWN_STORE)
@@ -63,14 +64,15 @@ impl Store {
 
     /// Whether the second folder names every roster that `store` has had before `end`.
     pub(super) fn has_named_rosters(&self, store: StoreId, end: Position) -> bool {
-        // A start that has found damage may not have got so far.
+        // A start that has found damage may not have opened the file yet.
         let second = self.options.second_head.as_ref().inspect(|second| second.open(store));
         second.and_then(|second| second.summary()).is_some_and(|(head, summary)| {
             !summary.has_hole && head.is_some_and(|head| head.store == store && head.end >= end)
         })
     }
 
-    /// For a `view` that has just been loaded. No commit has named the rosters behind the second folder's head.
+    /// Names the rosters of a `view` that has just been loaded. No commit has named those that lie beyond the second
+    /// folder's head.
     pub(super) fn name_loaded_rosters(&self, view: &View, store: StoreId) {
         let Some(second) = &self.options.second_head else { return };
         let Some((head, _)) = second.summary() else { return };
@@ -117,7 +119,7 @@ impl View {
         self.context.health.watch(visit_highest(&self.index, |name| names.add(name))).map(|()| names)
     }
 
-    /// Those of the valid rosters among `records`.
+    /// The names of the valid rosters among `records`.
     pub(super) fn names_of<'r>(&self, records: impl Iterator<Item = &'r Record>) -> Result<Vec<RosterName>> {
         let rosters = records.filter(|record| !record.pending && record.fact.as_roster().is_some());
         let name =

@@ -10,8 +10,8 @@ use crate::fact::{Key, Scope};
 use crate::store::error::Result;
 use crate::store::{MembersHint, RosterName, Subtree, SubtreeSet, View, in_fair_order};
 
-/// A signer's highest for a team come first. So many in all get the places that are left, since a conflict gives way to a
-/// lower version.
+/// How many of one signer's rosters are named for a team. The highest comes first, and the others get the places that
+/// are left. They matter because a version in conflict gives way to a lower one.
 pub(in crate::store) const NAMES_PER_TEAM: usize = 8;
 
 /// The view says which chains are cut off, and has the caps.
@@ -31,10 +31,10 @@ pub(super) struct Frame {
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
-    /// Its chain begins with so many keys of the entry before it.
+    /// The entry's chain begins with this many keys of the entry before it.
     shared: usize,
     keys: Vec<Key>,
-    /// `None` if it is that of the entry before it.
+    /// `None` if the team is that of the entry before.
     team: Option<Scope>,
     version: u64,
     members: Option<MembersHint>,
@@ -80,7 +80,7 @@ impl<'v> Names<'v> {
         self.thin().map(|()| Frame { unnamed: self.unnamed.to_vec(), ..Frame::of(self.names) })
     }
 
-    /// What `present` lacks of them, if anything.
+    /// A frame with those of these names that `present` lacks, if there are any.
     pub fn into_frame_beyond(mut self, mut present: Self) -> Result<Option<Frame>> {
         self.thin().and_then(|()| present.thin())?;
         let named: HashSet<_> = present.names.iter().collect();
@@ -89,7 +89,7 @@ impl<'v> Names<'v> {
         is_new.then(|| self.into_frame()).transpose()
     }
 
-    /// Of too many, each subtree keeps a fair share.
+    /// If there are too many names, leaves each subtree a fair share.
     fn thin(&mut self) -> Result<()> {
         let (all, mut tops, mut lower) = (highest(std::mem::take(&mut self.names)), Vec::new(), Vec::new());
         for of_chain in all.chunk_by(|a, b| a.chain == b.chain) {

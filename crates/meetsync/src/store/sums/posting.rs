@@ -8,7 +8,7 @@ use crate::store::log::Position;
 pub struct Posting {
     pub id: FactId,
     pub state: ItemState,
-    /// What it counts against allowances. A tombstone repeats the cost of the entry that it cancels.
+    /// What the item counts against allowances. A tombstone repeats the cost of the entry that it cancels.
     pub cost: u16,
     pub at: Position,
 }
@@ -18,6 +18,6 @@ pub enum ItemState {
     /// Cancels the live entry of the same address, which has been cut off since. It sorts just before that one.
     Tombstone,
     Live,
-    /// It was cut off when it came, so it never was an item.
+    /// The fact was cut off when it came, so it never was an item.
     CutOff,
 }

@@ -62,8 +62,9 @@ impl Sketch {
         cells_of(short, self.cells()).for_each(|index| self.0[index].toggle(cell));
     }
 
-    /// The same for many. Each step of an id through the cells waits for the one before, and nothing predicts which is
-    /// its last. So the ids of a batch take turns, without a branch, which is over twice as fast.
+    /// As [`Self::toggle`], for many ids. Each step of an id through the cells waits for the one before, and nothing
+    /// predicts which step is its last. So the ids of a batch take turns, without a branch, which is over twice as
+    /// fast.
     pub fn toggle_all(&mut self, shorts: impl Iterator<Item = u64>) {
         const BATCH: usize = 64;
         let (mut shorts, mut walks) = (shorts.fuse(), Vec::new());

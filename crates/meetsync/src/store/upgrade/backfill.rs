@@ -36,7 +36,7 @@ impl View {
         Ok(())
     }
 
-    /// Likewise. It reads only the index.
+    /// The same for the summary of the revoked keys. It reads only the index.
     pub(in crate::store) fn backfill_revoked_keys(&mut self) -> Result<()> {
         let mut marked = Vec::<[u8; SLOT_BYTES]>::new();
         for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
@@ -51,7 +51,7 @@ impl View {
             revoked.insert(&key);
             let start = key.0.as_chunks().0[0];
             match last.replace((start, at)) {
-                // A mark's address has only the first bytes of its key, so it may be the other's.
+                // A marker's address has only the first bytes of its key, so the marker may be the other key's.
                 Some((same, other)) if same == start => unmarked.extend([other, at]),
                 _ => unmarked.extend(marked.binary_search(&start).is_err().then_some(at)),
             }

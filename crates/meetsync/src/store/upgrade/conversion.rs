@@ -100,7 +100,7 @@ impl Store {
             );
             return;
         }
-        // It would keep the old files, and their room, for as long as it is held.
+        // The old view would keep the old files, and their disk space, for as long as it is held.
         drop(view);
         let packed = if has_room {
             tracing::info!(needs_bytes, "rewriting the store's facts");

@@ -7,7 +7,7 @@ use crate::store::lookups::recently_revoked::RecentlyRevoked;
 use crate::store::manifest::{Header, Indexing, Watched};
 
 pub const FIRST_FORMAT: u32 = 12;
-/// A manifest of this format differs from today's only in its number. It is also the first format with a home.
+/// A manifest of this format differs from today's only in its number. It is also the first format with a WAL.
 pub const FIRST_OF_TODAYS_LAYOUT: u32 = 15;
 
 /// The tables, their fingerprint, and what else formats 13 and 14 begin with.

@@ -20,16 +20,16 @@ const SECTOR_BYTES: usize = 4096;
 /// The first bytes of a revoked key.
 pub type Name = [u8; 8];
 
-/// What the spares hold.
+/// What the `spare-` files hold.
 #[derive(Default, PartialEq)]
 pub struct Waiting {
     pub revocations: Vec<Waiter>,
-    /// Of the keys whose revocations were dropped.
+    /// The names of the keys whose revocations were dropped.
     pub names: Vec<Name>,
     pub loss: OldLoss,
 }
 
-/// A revocation in a spare, by the reason for which it waited.
+/// A revocation in a `spare-` file, by the reason for which it waited.
 #[derive(PartialEq)]
 pub enum Waiter {
     /// It was passed over with its key's enrollment, or declined.
@@ -45,18 +45,18 @@ pub enum Waiter {
     Broadcast(Vec<u8>),
 }
 
-/// What the spares say of revocations whose keys are not known.
+/// What the `spare-` files say of lost revocations whose keys are not known.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct OldLoss {
-    /// Some may be gone, so the store must catch up again.
+    /// Some revocations may be gone, so the store must catch up again.
     pub is_new: bool,
-    /// Some are gone that no witness need have.
+    /// Some revocations are gone that may be at no witness either.
     pub is_alarm: bool,
-    /// The log alone has some.
+    /// Some revocations are only in the log.
     pub is_uncopied: bool,
 }
 
-/// In the store's folder, and in the second if there is one.
+/// The old files in the store's folder, and in the second folder if there is one.
 pub struct OldFiles {
     pub disks: Vec<Arc<dyn Disk>>,
     pub network: NetworkId,
@@ -68,7 +68,8 @@ impl OldFiles {
         ["", "-twin"].map(|end| format!("spare-{:016x}{end}", self.network.short()))
     }
 
-    /// In the order of their removal. A twin that was left alone could be behind, and pass for a loss.
+    /// The files' names, in the order of their removal. A twin that was left alone could be behind, and pass for a
+    /// loss.
     fn names(&self) -> impl Iterator<Item = String> {
         let others = [SHELF, UNPAID].iter().chain(OBSOLETE);
         self.spares()
@@ -81,7 +82,7 @@ impl OldFiles {
         self.disks.iter().any(|disk| disk.list().map_or(true, |all| self.names().any(|it| all.contains(&it))))
     }
 
-    /// What the answers depend on.
+    /// Reads the `spare-` files, on which the answers depend.
     pub fn read_spares(&self) -> Result<Waiting> {
         self.read_spares_in(&self.spares())
     }
@@ -110,7 +111,7 @@ impl OldFiles {
         (facts.into_iter().unique_by(Fact::id).collect(), is_all)
     }
 
-    /// It finds the records behind a damaged, a torn or an unreadable one too.
+    /// Reads the file `shelf`. It also finds the records behind a damaged, a torn or an unreadable one.
     fn read_shelf(&self, facts: &mut Vec<Fact>) -> Result<bool> {
         let Some(file) = unless_damaged(files::open(&*self.disks[0], SHELF))? else { return Ok(true) };
         let (mut bytes, mut is_all, mut at) = (vec![0; file.size()? as usize], true, 0);

@@ -27,8 +27,8 @@ impl EarlierFormat {
 }
 
 impl Manifest {
-    /// Whether the store's folder is a copy. A backup from an earlier release has no seal to show that, so the manifest's
-    /// file must. Its sign lasts until the manifest is next written.
+    /// Whether the store's folder is a copy. A backup from an earlier release has no folder stamp to show that, so the
+    /// times of the manifest's file must. They show it until the manifest is next written.
     pub(in crate::store) fn is_copy(&self, disk: &dyn Disk) -> Result<bool> {
         Ok(match unless_damaged(files::open(disk, MANIFEST))? {
             // The second sign can be a false alarm, so it counts only at the upgrade.
@@ -51,8 +51,8 @@ impl Manifest {
 }
 
 impl Store {
-    /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
-    /// confirmed this store.
+    /// An empty file which says that an earlier release has confirmed this store. It exists from before a conversion
+    /// until the device has acted on it.
     pub(crate) const CONFIRMED_AGAIN: &str = "confirmed-again";
 
     /// Comes before anything else is written, so that no earlier release opens the store from then on.
@@ -77,7 +77,7 @@ impl Store {
         }
     }
 
-    /// Returns whether no earlier release opens the store.
+    /// Tries again to give the manifest today's format, and returns whether no earlier release opens the store now.
     pub(crate) fn has_claimed_format(&self) -> bool {
         // Whoever holds the manifest is about to write it, and may take long.
         if self.has_earlier_format.load(Ordering::Relaxed)
