@@ -11,7 +11,7 @@ A sentence counts as unclear if the reader could not state its meaning, or had t
 | README | 131 | 16 | none in this check |
 | tutorial | 62 | 2 | 2 |
 | concepts | 84 | 7 | 7 |
-| catching up | 100 | 15 | 15 |
+| catching up | 100 | 17 | 17 |
 | field guide | 330 | 16 | 15 |
 
 The pages under `docs/` count the sentences that were still worth changing after a second reading. Nobody has read the rewritten sentences afresh.
