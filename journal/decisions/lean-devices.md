@@ -73,6 +73,6 @@ The phone's gain in the surge is within the noise. Noting the rosters' versions 
 - The first meeting after a start, a new admin, a revoked one or a signer's first roster for a team walks all admins again, in up to 0.2 s.
 - Removals go first only among the pages that have been asked for. A fleet of 2,000 at 200,000 facts a day, on saturated cores and before the corrections above, had 44% of them on time. Naming other scopes' removals as news was not tried.
 - Two regions' phones still name their revoked subkeys in each meeting, for 173 KB and 0.1 s. Sorted names of 4 bytes would take about a quarter of the bytes, and as long. Remembering each region's names, and checking new subkeys against them, would leave only the changes, for 1.5 MB. Neither was built.
-- A peer of release 0.2.0 gives no heads. As the leader it asks and names news only within the kept scopes. A partial leader could ask it only for whole histories, or for 2,500 spans. So a phone that has finished a meeting with one still answers from its earlier witness. Dropping that word instead would let any thief stop those answers by posing as an earlier release.
+- A peer of release 0.2.0 gives no heads. As the leader it asks and names news only within the kept scopes. A partial leader could ask it only for whole histories, or for 2,500 spans. So a phone that has met one [refuses about other scopes until its next whole witness](uncompared-heads.md).
 - A region that is full on whole devices does not look full to phones that meet only each other.
 - [Bug 8903](../bugs/bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) stays. A partial leader could send one fingerprint for each group of kept spans, and ask only about the groups that differ.

@@ -38,6 +38,7 @@ pub(crate) struct Agreements {
     pub was_refused: bool,
     /// The keys that a peer above them has called revoked, each with the end of that meeting, latest first.
     pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
+    pub uncompared: super::Uncompared,
     /// While a partial store catches up on heads: where it has had a witness's.
     heads_had: Arc<(Generation, Spans)>,
 }
@@ -45,6 +46,12 @@ pub(crate) struct Agreements {
 impl Agreements {
     pub fn new(caps: Caps, period: Duration) -> Self {
         Self { caps, period, ..Self::default() }
+    }
+
+    /// For a start at `now`, with the peers that the store has noted.
+    pub fn with_uncompared(mut self, peers: Option<Subtree>, now: Duration) -> Self {
+        peers.inspect(|peers| self.uncompared.add(peers, now));
+        self
     }
 
     /// For a partial store, each of whose agreements must hold the `kept` spans. It gets the same room in fewer places.

@@ -23,6 +23,7 @@ mod second_word;
 mod staleness;
 mod support;
 mod team_words;
+mod uncompared;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub(crate) use called_revoked::CalledRevoked;
 pub(crate) use condition::Condition;
 pub use hearsay::{Hearsay, Past};
 pub use staleness::Staleness;
+pub(crate) use uncompared::Uncompared;
 
 /// What answers are worked out from: the verdicts at one moment, and the agreements that the device had then.
 pub(crate) struct AnswerContext<'a> {
@@ -49,6 +51,7 @@ pub(crate) struct AnswerContext<'a> {
     pub ended: Arc<Vec<u64>>,
     /// The keys that a peer above them has called revoked, and when.
     pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
+    pub uncompared: Uncompared,
     pub now: Duration,
     /// The age of the latest agreement, whether or not its witness is still trusted.
     pub age: Duration,

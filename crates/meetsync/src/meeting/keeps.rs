@@ -92,6 +92,11 @@ impl Keeps {
         self.peers.as_ref()
     }
 
+    /// Whether the peer keeps a scope that this side does not.
+    pub fn has_peer_further_scope(&self) -> bool {
+        !Keep::covers(self.own.as_ref(), self.peers.as_ref())
+    }
+
     pub fn hear(&mut self, scopes: &[Scope]) -> Result<()> {
         if std::mem::replace(&mut self.has_heard, true) {
             return Err(Failure::OUT_OF_TURN);
@@ -137,6 +142,14 @@ impl Keeps {
 
     pub fn memory_bytes(&self) -> usize {
         self.expected.iter().map(span_bytes).sum()
+    }
+
+    /// What the peer keeps, by the members that this side holds now.
+    pub fn kept_by_peer(&self, host: &Host) -> Result<Arc<Spans>> {
+        Ok(match &self.peers {
+            Some(keep) => host.ledger.trust()?.kept_spans_by(self.peers_rule, keep)?,
+            None => Arc::new(Spans::from_iter([address::everything()])),
+        })
     }
 
     /// What this side and the peer keep now, each `None` if it is whole.

@@ -16,9 +16,13 @@ pub struct Coverage {
     pub briefing: Option<Briefing>,
     /// `None` in a whole store.
     pub keep: Option<Keep>,
-    /// A partial store has had a witness's heads of all scopes, since it last caught up. It is written last in the manifest.
+    /// A partial store has had a witness's heads of all scopes, since it last caught up. It is written behind the rest of the
+    /// manifest.
     #[serde(skip)]
     pub has_all_heads: bool,
+    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`). It is written last.
+    #[serde(skip)]
+    pub uncompared_peers: Option<Subtree>,
 }
 
 /// The scopes that a **partial** store keeps, beside all admins and devices. They are sorted, and none holds another.
@@ -112,6 +116,19 @@ impl Store {
 
     pub fn mark_has_all_heads(&self, view: &View) -> Result<()> {
         self.update_manifest(view, |manifest| manifest.coverage.has_all_heads = manifest.caught_up)
+    }
+
+    pub(crate) fn uncompared_peers(&self) -> Option<Subtree> {
+        self.manifest_cache.read().uncompared_peers.clone()
+    }
+
+    /// The change holds even if it cannot be written now, and then reaches the disk with the next manifest.
+    pub(crate) fn set_uncompared_peers(&self, peers: Option<Subtree>) -> Result<()> {
+        let mut manifest = self.manifest.lock();
+        manifest.coverage.uncompared_peers = peers.clone();
+        self.manifest_cache.write().uncompared_peers = peers;
+        self.view()?;
+        manifest.write(&*self.disk)
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {

@@ -4,7 +4,6 @@ import os
 import unittest
 from pathlib import Path
 
-from known_issues import known_issue
 from support import NO, STALE, YES, Device, ProcessTest
 from test_kept_in_repair import enroll
 
@@ -105,7 +104,6 @@ class WithThePreviousRelease(ProcessTest):
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
 
-    @known_issue(9900, "the depot has the removal")
     def test_its_removal_of_a_member_ends_the_yes_on_a_phone_of_another_region(self):
         self.begin(self.device("root"), Previous(self, "depot"))
         phone, request = self.root.request("phone", "--keep", "south")

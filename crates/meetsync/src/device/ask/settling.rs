@@ -80,6 +80,7 @@ impl<'d> Settled<'d> {
             agreements: agreements.kept.clone(),
             ended: agreements.ended.clone(),
             called_revoked: agreements.called_revoked.clone(),
+            uncompared: agreements.uncompared.clone(),
             now,
             age: period.saturating_sub(left),
             period,

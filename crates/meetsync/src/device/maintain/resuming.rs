@@ -18,6 +18,7 @@ pub(in crate::device) struct LeftNote {
     stamp: Stamp,
     agreements: Vec<Agreement>,
     called_revoked: Vec<(CalledRevoked, Duration)>,
+    last_uncompared: Option<Duration>,
     /// As this start has found them, before it renewed them.
     seals: [Vec<u8>; 2],
 }
@@ -29,8 +30,8 @@ impl LeftNote {
         let (note, left) = Note::take_from(platform.second_disk.clone().filter(|_| can_resume)?);
         ledger.note = Some(note);
         let (stamp, bytes) = left?;
-        let (agreements, called_revoked) = postcard::from_bytes(&bytes).ok()?;
-        Some(Self { stamp, agreements, called_revoked, seals: ledger.seals().identities()? })
+        let (agreements, called_revoked, last_uncompared) = postcard::from_bytes(&bytes).ok()?;
+        Some(Self { stamp, agreements, called_revoked, last_uncompared, seals: ledger.seals().identities()? })
     }
 }
 
@@ -67,6 +68,7 @@ impl Device {
         {
             let mut agreements = self.0.agreements.lock();
             agreements.called_revoked = Arc::new(left.called_revoked);
+            agreements.uncompared.last_heard = left.last_uncompared;
             for agreement in left.agreements {
                 agreements.record(Agreement { generation: view.generation(), ..agreement });
             }
@@ -109,7 +111,7 @@ impl Device {
         let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
         let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
-        let lacking = (ledger.doubts().to_bytes(), ledger.all_awaited());
+        let lacking = (ledger.doubts().to_bytes(), ledger.all_awaited(), self.store().uncompared_peers());
         let all = packed(&(self.key(), boot, seals, facts, lacking));
         Ok(Some(blake3::derive_key(
             concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),
@@ -145,7 +147,7 @@ impl Device {
                 called_revoked.push(called);
             }
         }
-        Ok(packed(&(noted, called_revoked)))
+        Ok(packed(&(noted, called_revoked, context.uncompared.last_heard)))
     }
 }
 

@@ -11,4 +11,5 @@ mod recording;
 pub(super) mod secret_request;
 pub(super) mod session;
 mod turns;
+mod uncompared;
 pub(super) mod worker;

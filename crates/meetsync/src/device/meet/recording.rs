@@ -111,6 +111,7 @@ impl Device {
         if !is_exhaustive && !agreement.only_unvouched.is_empty() {
             self.catch_up(&trust, &agreement)?;
         }
+        self.review_uncompared(&trust, &agreement)?;
         self.catch_up_on_heads(&trust, &mut agreement)?;
         if !self.store().is_caught_up() && self.store().is_made_with(&self.key()) {
             self.limit_to_briefed(&trust, &mut agreement)?;

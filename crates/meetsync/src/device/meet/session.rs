@@ -332,11 +332,14 @@ impl Session {
     }
 
     fn act_on(&self, meeting: &mut Meeting) {
-        let MeetingFindings { full, retracted, agreement, refused_with, called_revoked } =
+        let MeetingFindings { full, retracted, agreement, refused_with, called_revoked, uncompared } =
             meeting.take_findings();
         let agreements = &self.device.0.agreements;
         if meeting.pipeline().take_dropped_unread() {
             self.device.note_dropped_unread();
+        }
+        if let Some(peer) = uncompared {
+            self.device.note_uncompared(&peer);
         }
         if let Some(mut warning) = called_revoked {
             // A link that goes silent ends late. They are noted again then, since not all may have had a place.

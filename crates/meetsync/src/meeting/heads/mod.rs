@@ -53,6 +53,11 @@ impl Heads {
         matches!(self.lean, Lean::Needless | Lean::Comparing(_))
     }
 
+    /// Whether the peer has said nothing of comparing all heads. One that does says so ahead of its questions and answers.
+    pub fn is_peer_silent(&self) -> bool {
+        matches!(self.lean, Lean::Unheard(_))
+    }
+
     /// Whether the meeting has to wait for heads.
     pub fn are_owed(&self) -> bool {
         !self.lean.is_over()

@@ -1,0 +1,43 @@
+//! Begins and ends a partial device's wait for a whole witness. `freshness/uncompared.rs` has the rule.
+
+use crate::device::{Device, Error};
+use crate::ingest::is_warning;
+use crate::meeting::Agreement;
+use crate::store::Subtree;
+use crate::trust::Trust;
+
+impl Device {
+    /// `peer` has just asked or answered, and compares no heads.
+    pub(super) fn note_uncompared(&self, peer: &Subtree) {
+        self.0.agreements.lock().uncompared.add(peer, self.clock().uptime());
+        self.store_uncompared();
+    }
+
+    /// Ends the wait if `agreement` does, or if all those peers have lost trust.
+    pub(super) fn review_uncompared(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
+        let before = self.0.agreements.lock().uncompared.clone();
+        let Some(peers) = &before.peers else { return Ok(()) };
+        let is_ended = before.is_ended_by(agreement, self.0.settings.stale_after)
+            && !is_warning(trust, &agreement.lacked_by_witness)?;
+        if is_ended || !trust.is_live(peers)? {
+            let now = &mut self.0.agreements.lock().uncompared;
+            // Another meeting may have added to it meanwhile.
+            if *now == before {
+                now.peers = None;
+            }
+        }
+        self.store_uncompared();
+        Ok(())
+    }
+
+    fn store_uncompared(&self) {
+        let _turn = self.0.catching_up.lock();
+        let peers = self.0.agreements.lock().uncompared.peers.clone();
+        if peers != self.store().uncompared_peers() {
+            if let Err(error) = self.store().set_uncompared_peers(peers) {
+                tracing::warn!(%error, "could not record whether a peer has left its heads uncompared");
+            }
+            self.store().notify();
+        }
+    }
+}
