@@ -41,7 +41,7 @@ On the weak link, where the load matters least, 31 of 34 with six keys or more t
 **The first run's five alarms were the judge's.** It allowed 512 orphans from one dead subtree. But since release 0.2.0 a partial device names [2,048 more](../../docs/caps.md#unattached-revocations). In all five the giver was partial, and whole givers gave exactly 512.
 The judge now allows those 2,048 once in a meeting, and only from a partial giver. Someone else read that before it was changed. A test has both bounds, and one more than each.
 
-**The second run's two are the product's:** [bug 9000](../bugs/bug-9000-a-partial-device-fetches-from-a-full-subtree.md), which is open.
+**The second run's two are the product's:** [bug 9000](../bugs/bug-9000-a-partial-device-fetches-from-a-full-subtree.md), which has been fixed since.
 
 ### Check 5
 

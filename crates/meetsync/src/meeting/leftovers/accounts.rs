@@ -4,6 +4,7 @@ use super::left_behind::{LeftBehind, RevokedIn};
 use super::mark_search::{self, MAX_QUESTIONS, MarkMessage, MarkSearch};
 use crate::Caps;
 use crate::meeting::codec::{List, ShortId};
+use crate::meeting::keeps::Keeps;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::{Failure, Host, Result};
@@ -60,8 +61,9 @@ impl Accounts {
         host: &Host,
         full: &FullSubtrees,
         left_out: &[Subtree],
+        keeps: &Keeps,
     ) -> Result<Option<RevokedIn>> {
-        self.left_behind.tell(host, full, left_out)
+        self.left_behind.tell(host, full, left_out, keeps)
     }
 
     /// Returns the keys whose revocations are to be asked for.
@@ -90,10 +92,14 @@ impl Accounts {
     }
 
     /// The answers to the peer's open questions about marks.
-    pub fn answer(&mut self, host: &Host) -> Result<impl Iterator<Item = MarkMessage> + use<>> {
+    pub fn answer(
+        &mut self,
+        host: &Host,
+        keeps: &Keeps,
+    ) -> Result<impl Iterator<Item = MarkMessage> + use<>> {
         let mut answers = Vec::new();
         for span in std::mem::take(&mut self.asked) {
-            let answer = mark_search::answer(&host.view()?, &span, &self.salt)?;
+            let answer = mark_search::answer(&host.view()?, &span, &self.salt, &*keeps.kept_by_peer(host)?)?;
             if let MarkMessage::Listed(marks) = &answer {
                 self.note_listed(host, &marks.0)?;
             }

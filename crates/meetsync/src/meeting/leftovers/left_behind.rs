@@ -5,6 +5,8 @@
 //! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
 //! has, and asks for those, since it has some room for their revocations alone.
 //! A side that has room only asks for the named keys, and searches for the others (`mark_search`).
+//!
+//! The sender leaves out the subkeys that a partial peer does not keep. The peer could not, since it may lack their sponsors.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ingest::{Evidence, MAX_NAMED_KEYS, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
+use crate::meeting::keeps::Keeps;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::transfer::prefix;
@@ -95,9 +98,10 @@ impl LeftBehind {
         host: &Host,
         full: &FullSubtrees,
         left_out: &[Subtree],
+        keeps: &Keeps,
     ) -> Result<Option<RevokedIn>> {
         let Some(subtree) = self.untold(full, left_out) else { return Ok(None) };
-        let account = RevokedIn::of(&host.view()?, subtree)?;
+        let account = RevokedIn::of(&host.view()?, subtree, &*keeps.kept_by_peer(host)?)?;
         self.sent += u8::from(!account.is_empty());
         if full.all_at_peer().contains(subtree) {
             self.told_full.push(subtree.clone());
@@ -144,8 +148,8 @@ impl RevokedIn {
     }
 
     /// The names are shared down the tree, so a thief's crowd leaves only its own subtree unnamed.
-    fn of(view: &View, full: &Subtree) -> store::Result<Self> {
-        let (marks, mut unnamed) = marks_beside_crowds(view, full)?;
+    fn of(view: &View, full: &Subtree, kept: &Spans) -> store::Result<Self> {
+        let (marks, mut unnamed) = marks_beside_crowds(view, full, kept)?;
         let marks = in_fair_order(marks, 1, |(sponsor, _)| (sponsor, 1));
         for (sponsor, _) in marks.iter().skip(view.caps().named_keys.min(MAX_NAMED_KEYS)) {
             unnamed.insert(sponsor, MAX_PARTS);
@@ -184,13 +188,21 @@ fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<
     Ok(keys.into_iter().chain(doubtful.into_iter().take(SAMPLE_FACTS)).collect())
 }
 
-/// The sponsor and the enrollment of each mark in `full`, but for those in some subtrees that have too many to read.
-fn marks_beside_crowds(view: &View, full: &Subtree) -> store::Result<(Vec<(Subtree, Position)>, SubtreeSet)> {
+/// The sponsor and the enrollment of each `kept` mark in `full`, but for those in some subtrees that have too many to read.
+fn marks_beside_crowds(
+    view: &View,
+    full: &Subtree,
+    kept: &Spans,
+) -> store::Result<(Vec<(Subtree, Position)>, SubtreeSet)> {
     let mut crowds = SubtreeSet::default();
     let most = view.caps().marks_read.div_ceil(MAX_READINGS);
     for _ in 0..MAX_READINGS {
-        let (set_aside, mut marks): (Spans, _) =
-            (crowds.iter().flat_map(address::below).collect(), Vec::new());
+        let set_aside: Spans = crowds
+            .iter()
+            .flat_map(address::below)
+            .chain(kept.gaps(&Tier::RevokedSubkeys.subtree(full)))
+            .collect();
+        let mut marks = Vec::new();
         for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
             for span in set_aside.gaps(&tier.subtree(full)) {
                 let items = view.items(&span, most - marks.len())?;

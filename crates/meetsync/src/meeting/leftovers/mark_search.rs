@@ -15,7 +15,7 @@ use crate::meeting::limits::{MAX_PARTS, USUAL_PARTS};
 use crate::meeting::message::Step;
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
-use crate::store::address::{self, Address, Span, Tier};
+use crate::store::address::{self, Address, Span, Spans, Tier};
 use crate::store::sums::{Counts, Digest};
 use crate::store::{self, Item, Subtree, SubtreeSet, View};
 
@@ -171,10 +171,16 @@ pub fn few(marks: &[ShortId]) -> Result<&[ShortId]> {
     if marks.len() <= MAX_LISTED { Ok(marks) } else { Err(Failure::Protocol("it lists too many marks")) }
 }
 
-/// What the side that is full says to [`MarkMessage::Ask`].
-pub fn answer(view: &View, span: &Span, salt: &[u8; 32]) -> store::Result<MarkMessage> {
+/// What the side that is full says to [`MarkMessage::Ask`]. It lists only the marks that are `kept` by the asker.
+pub fn answer(view: &View, span: &Span, salt: &[u8; 32], kept: &Spans) -> store::Result<MarkMessage> {
+    if !kept.overlaps(span) {
+        return Ok(MarkMessage::Listed(List::default()));
+    }
     let count = |span: &Span| view.sum(span, &Counts::default()).map(|counts| counts.count as usize);
-    let listed = |marks: Vec<Item>| MarkMessage::Listed(marks.iter().map(|mark| short(&mark.id)).collect());
+    let listed = |marks: Vec<Item>| {
+        let marks = marks.iter().filter(|mark| kept.contains(&mark.address));
+        MarkMessage::Listed(marks.map(|mark| short(&mark.id)).collect())
+    };
     let is_short = count(span)? <= MAX_LISTED;
     if is_short && let Some(marks) = view.items_cheaply(span, MAX_LISTED)? {
         return Ok(listed(marks));

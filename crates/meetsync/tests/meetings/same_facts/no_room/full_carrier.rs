@@ -61,7 +61,6 @@ fn thousands_cross_in_one_meeting_and_the_next_is_short() {
 }
 
 #[test]
-#[should_panic(expected = "revoked subkeys of a scope that it does not keep")] // Known issue: bug 9000.
 fn a_partial_device_fetches_none_of_another_scope() {
     let net = Network::new();
     let (keys, _, all) = subkeys(&net, 1, 2000);
@@ -72,6 +71,37 @@ fn a_partial_device_fetches_none_of_another_scope() {
     meet_for(&net, [&phone, &carrier], 60_000);
     let held = held(&phone, &keys);
     assert!(held == 0, "it took {held} revoked subkeys of a scope that it does not keep");
+}
+
+/// The phone has heard of none of the sponsors. Few keys are named in the account, and many are searched for.
+#[test]
+fn a_partial_device_fetches_all_revoked_members_and_the_subkeys_of_its_own_scope() {
+    for count in [20, 600] {
+        both_ways(|order| {
+            let net = Network::new();
+            let (admin, mut all) = (&net.teams[0][0], Vec::new());
+            let tablets = ["a", "b"].map(|part| {
+                let scope = format!("{}/{part}", admin.scope).parse().unwrap();
+                net.enroll_key(admin, net.new_key(), Role::Device, scope, Default::default())
+            });
+            all.extend(enrollments(&tablets));
+            let sponsors = [(&tablets[0], Role::Subkey), (&tablets[1], Role::Subkey), (admin, Role::Device)];
+            let [kept, unkept, members] = sponsors.map(|(sponsor, role)| {
+                let (keys, groups) = revoked(&net, sponsor, role, count);
+                all.extend(groups.concat());
+                keys
+            });
+            let carrier = full_carrier(&net, &all);
+            let keep = keeping(&["r1/t16", tablets[0].scope.as_str()]);
+            let phone = Device::join(net.platform(), net.teams[16][4].identity(), keep).unwrap();
+            give(
+                &phone,
+                &[&net.coordinators[0], admin, &net.enroll(admin, Role::Device)].map(Member::enrollment),
+            );
+            meet_for(&net, order([&phone, &carrier]), 60_000);
+            assert_eq!([kept, unkept, members].map(|keys| held(&phone, &keys)), [count, 0, count]);
+        });
+    }
 }
 
 /// The device has revoked keys of its own all over the subtree, so no part ever becomes alike.
