@@ -58,6 +58,11 @@ class Rules:
     def is_top_in_conflict(self, team: str, held: int) -> bool:
         return bool(lists := self.lists(team, held)) and len(lists[max(lists)]) > 1
 
+    def replaced(self, team: str, held: int) -> int:
+        """The rosters that are no heads, since the same chain has signed a higher version."""
+        live = self.live(self.rosters[team], held)
+        return self.mask(fact["id"] for fact in live if any(other["chain"] == fact["chain"] and other["body"]["version"] > fact["body"]["version"] for other in live))
+
     def answer(self, op: str, key: str, team: str, held: int) -> object:
         lists = self.lists(team, held)
         version = max((version for version in lists if len(lists[version]) == 1), default=None)
@@ -78,6 +83,8 @@ class Twin:
     missed: int = 0
     missed_until: float = 0
     losses: int = 0
+    # What the device had listed when it lost its store, and the rosters that a peer had listed before a finished meeting, if both kept the team.
+    within_reach: int = 0
 
 
 class Judge:
@@ -152,7 +159,7 @@ class Judge:
             remembers, self.last_listed[device] = kind in LOSSES_OF_THE_STORE, 0
             revocations = twin.facts & self.rules.all_revocations * remembers
             self.change(device, event, facts=revocations, with_old=revocations, losses=twin.losses + 1,
-                        missed=listed & self.rules.all_rosters * remembers, missed_until=event["t1"] + self.period)
+                        missed=listed & self.rules.all_rosters * remembers, missed_until=event["t1"] + self.period, within_reach=listed * remembers)
 
     def recover(self, event: Event) -> None:
         self.is_full[event["dev"]] &= event["kind"] != "full"
@@ -169,6 +176,7 @@ class Judge:
             self.met[taker].append((event, given))
             if not (has_ended and is_sound):
                 continue
+            self.change(taker, event, within_reach=self.twins[taker][-1].within_reach | self.offered(event, giver))
             if report["unsettled"]:
                 if self.is_full[taker] and not self.kinds[giver]["is_old"] and not self.kinds[taker]["is_old"]:
                     self.change(taker, event, missed=given & self.rules.all_rosters, missed_until=event["t0"] + self.period)
@@ -179,6 +187,13 @@ class Judge:
                 unkept = (facts for team, facts in self.rules.rosters.items() if not all(self.keeps(name, team) for name in pair))
                 given &= ~self.rules.mask(fact["id"] for facts in unkept for fact in facts)
             self.give(taker, event, given, before[giver].facts & ~unshared)
+
+    def offered(self, meeting: Event, giver: str) -> int:
+        """The rosters that one side had listed before the meeting, of the teams that both keep."""
+        run = meeting["run" if giver == meeting["dev"] else "peer_run"]
+        listed = next((each["mask"] for each in reversed(self.listings[giver, run]) if each["t1"] < meeting["t0"]), 0)
+        shared = (facts for team, facts in self.rules.rosters.items() if all(self.keeps(meeting[side], team) for side in ("dev", "peer")))
+        return listed & self.rules.mask(fact["id"] for facts in shared for fact in facts)
 
     def check_arrived(self, meeting: Event, giver: str, taker: str) -> None:
         runs = {meeting["dev"]: meeting["run"], meeting["peer"]: meeting["peer_run"]}
@@ -239,13 +254,18 @@ class Judge:
         def follows_with(more: int) -> bool:
             return any(self.rules.answer(call["op"], call["args"].get("key", ""), team, held | more) == said for held in states)
 
+        def follows_from_heads(more: int) -> bool:
+            """Only the replaced rosters that no meeting could have brought are left out. The heads and all revocations still count."""
+            known = states[-1] | more
+            return self.rules.is_top_in_conflict(team, known) and follows_with(more & ~(self.rules.replaced(team, known) & ~twin.within_reach))
+
         missed = twin.missed * (call["t1"] < twin.missed_until)
         if not states:
             self.counts["answers that were not judged"] += 1
         elif follows_with(twin.facts | missed):
             self.counts[f"answers as the twin's, {where}"] += 1
             self.require(said is not True or follows_with(twin.with_old | missed) or self.kinds[device]["is_old"] or self.keeps(device, team), OLD_PEER, call)
-        elif self.keeps(device, team) and follows_with(0) and any(self.rules.is_top_in_conflict(team, held | twin.facts | missed) for held in states):
-            self.counts["limit A: answers from below a conflict, whose earlier versions no partial peer carries"] += 1
+        elif self.keeps(device, team) and follows_with(0) and follows_from_heads(twin.facts | missed):
+            self.counts["broken under limit A: answers from below a conflict, whose earlier versions no partial peer carries"] += 1
         else:
             self.require(False, "it answers without a roster that it has lost or declined" if follows_with(twin.facts) else "its twin answers otherwise", call)

@@ -69,6 +69,18 @@ def conflict_then_revoked_signer(net: Regions) -> None:
     cast.meet_and_ask(cast.other, cast.phone, is_due=True)
 
 
+def conflict_on_a_depot(net: Regions) -> None:
+    """A whole device gets version 2 below the conflict from a whole peer."""
+    cast = TwoRegions(net)
+    depot = net.join("depot", net.root, "north")
+    cast.remove()
+    cast.south.roster([], TEAM)
+    cast.standby.roster([cast.leaves], TEAM, version=3)
+    for admin in cast.south, cast.standby:
+        admin.meet(cast.root)
+    cast.meet_and_ask(depot, cast.root, is_due=True)
+
+
 def lost_removal(loss: str) -> Callable[[Regions], None]:
     def scene(net: Regions) -> None:
         """The phone loses the removal, and catches up from one that never had it. It is then a third's only witness."""
@@ -207,7 +219,7 @@ def slow_the_log(device: Asker) -> Path:
 
 
 SCENES: dict[str, Callable[[Regions], None]] = {
-    "relayed-removal": relayed_removal, "conflict-then-revoked-signer": conflict_then_revoked_signer,
+    "relayed-removal": relayed_removal, "conflict-then-revoked-signer": conflict_then_revoked_signer, "conflict-on-a-depot": conflict_on_a_depot,
     **{f"lost-removal-{loss}": lost_removal(loss) for loss in ("wipe", "old-store", "new-disk", "old-folder")},
     "full-phone": full_phone, "removal-on-an-old-depot": removal_on_an_old_depot, "wiped-beside-old-depots": wiped_beside_old_depots,
     "cut-streams": cut_streams, "killed-ahead-of-a-commit": killed_ahead_of_a_commit}

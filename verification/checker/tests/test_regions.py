@@ -72,3 +72,14 @@ class Twins(unittest.TestCase):
             key = next(event["args"]["key"] for event in events if event.get("op") == "revocations")
             rosters(events, "other")[-1].update(op="trusted", args={"key": key}, reply={"answer": "trusted"})
         self.assertIn("a yes for a key whose revocation it has had", complaints(history, trust_the_signer))
+
+    def test_a_conflict_at_the_top_excuses_no_roster_that_a_whole_peer_held(self):
+        history = record("conflict-on-a-depot")
+        self.assertEqual(complaints(history), set())
+
+        def ignore_the_meeting(events):
+            answer_as_at_first("depot", lambda _, call: call.get("is_due"))(events)
+            for event in events:
+                if event["e"] == "meeting":
+                    event["report"]["outcome"] = "partial"
+        self.assertEqual(complaints(history, ignore_the_meeting), {"its twin answers otherwise"})
