@@ -20,8 +20,10 @@ BURST_SECONDS = 2
 
 
 def add_phone(program: str, folder: Path, admin: Path) -> str:
-    """A phone only signs. The 21 MB that it has set aside for revocations become holes, or all would take 21 GB."""
+    """A phone only signs. The 21 MB that it has set aside for revocations become holes, or all would take 21 GB.
+    It gets no ballast, which would take 96 MiB more."""
     key: str = enroll(program, folder, admin, "device", TEAM)
+    (folder / "config.toml").write_text("disk_ballast_bytes = 0\n")
     for file in folder.glob("store*/home-*"):
         subprocess.run(["fallocate", "--dig-holes", file], check=True)
     return key
