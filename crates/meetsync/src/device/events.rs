@@ -21,7 +21,7 @@ const EVENTS_PER_AUTHOR: usize = 16;
 /// Looking for a conflict costs a step for each admin who signs for the team, and a flood can make any number
 /// of those. With more than this, the watcher does not look.
 const MAX_SIGNERS: usize = 32;
-/// Nothing tells the device when another program frees space.
+/// How often to look for free space. Nothing tells the device when another program frees some.
 const ROOM_POLL: Duration = Duration::from_secs(5);
 
 /// Something that a person may want to hear of.
@@ -117,7 +117,8 @@ pub struct Watcher {
     device: Device,
     /// Unknown until the first poll of a watcher that was made while the store was damaged.
     place: Option<(Generation, Position)>,
-    /// That place as callers get it. Zero if the disk could not be read, which repeats events but misses none.
+    /// The same place, as callers get it. It is zero if the disk could not be read, which repeats events but misses
+    /// none.
     cursor: u64,
     reported: Reported,
 }
@@ -180,7 +181,7 @@ impl Watcher {
     }
 
     fn look(&mut self) -> Result<Changes, Error> {
-        // All that follows would wait for their commit.
+        // Everything below would wait for the commit of those revocations.
         if let events @ [_, ..] = &self.reported.note_ahead(&self.device.0.ledger.ahead())[..] {
             return Ok(Changes { events: events.to_vec(), wake_in: Some(Duration::ZERO) });
         }
@@ -236,7 +237,7 @@ impl Reported {
         news.into_iter().filter_map(event).collect()
     }
 
-    /// A subtree that has only grown is no news.
+    /// A subtree that has only grown since the last warning causes no new event.
     fn note_allowances(&mut self, warnings: Vec<AllowanceWarning>, events: &mut Vec<Event>) {
         let before =
             std::mem::replace(&mut self.warned_of, warnings.iter().map(|warning| warning.key).collect());
@@ -260,7 +261,7 @@ impl Reported {
     }
 }
 
-/// Revocations first, then rosters, then what was left out.
+/// The events for `records`: revocations first, then rosters, then the bursts that stand for what was left out.
 fn events_of(trust: &Trust, records: &[Record]) -> Result<Vec<Event>, Error> {
     let mut counts = HashMap::new();
     let mut fits = |fact: &Fact| {
@@ -297,7 +298,7 @@ fn events_of(trust: &Trust, records: &[Record]) -> Result<Vec<Event>, Error> {
     Ok(events)
 }
 
-/// It does not look for the roster in force, which may lie below any number of conflicts.
+/// The event for a new roster. This does not look for the roster in force, which may lie below any number of conflicts.
 fn roster_event(trust: &Trust, fact: &Fact, roster: &Roster) -> Result<Option<Event>, Error> {
     let (team, version, signer) = (roster.team.clone(), roster.version, fact.author());
     if !trust.is_live(&trust.view().chain_of(fact)?)? {

@@ -1,9 +1,11 @@
-//! The fact by which a root or a coordinator says which keys below it were revoked at its date, as far as it knew.
+//! The fact by which a root or a coordinator says which keys below it were revoked at the fact's date, as far as it
+//! knew.
 //!
-//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+//! The trust rules do not know this kind of fact. So it changes no verdict, and earlier releases forward it.
 //!
-//! Where a subtree has too many revoked keys, its top is listed in their place, and the chains of its other members get
-//! **vouchers**. A voucher is a few more names in the same list. So a release that knows none clears nobody there.
+//! Where a subtree has too many revoked keys, the bulletin lists the subtree's top in their place, and gives
+//! **vouchers** to the chains of its other members. A voucher is a few more names in the same list. So a release that
+//! does not know vouchers clears nobody in that subtree.
 
 use itertools::Itertools;
 
@@ -12,10 +14,11 @@ use super::{Body, Date, Key};
 type Salt = [u8; 32];
 type Name = [u8; 4];
 
-/// It refers to no other bulletin, so none that is lost or forked can spoil it.
+/// A bulletin refers to no other bulletin, so a lost or forked one cannot spoil it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bulletin {
-    /// New each time, so that no thief can make a key whose name is an honest one's, and no chance collision lasts.
+    /// The salt is new in each bulletin, so that no thief can make a key with an honest key's name, and no chance
+    /// collision lasts.
     salt: Salt,
     /// In ascending order.
     names: Vec<u32>,
@@ -23,12 +26,14 @@ pub struct Bulletin {
 
 impl Bulletin {
     pub const KIND: u8 = 12;
-    /// Only a root signs one, or an admin that a root has enrolled. That is a chain of so many keys.
+    /// Only a root signs a bulletin, or an admin that a root has enrolled. Such a chain has at most this many keys.
     pub const MAX_CHAIN: usize = 2;
-    /// One that is further ahead of the clock waits for its day, or a signer's wrong clock would clear a thief for years.
+    /// A bulletin that is dated further ahead of the clock counts only once its date comes near. Otherwise a signer's
+    /// wrong clock would clear a thief for years.
     pub const MOST_AHEAD_SECONDS: Date = 3600;
 
-    /// A revoked admin can make any number of chains. One that has all its names in a full list takes her 2^80 tries.
+    /// A revoked admin can make any number of chains. Finding one whose names are all in a full list takes her 2^80
+    /// tries.
     pub const NAMES_PER_VOUCHER: usize = 4;
 
     pub fn new(salt: Salt, listed: impl IntoIterator<Item = Key>) -> Self {
@@ -46,7 +51,7 @@ impl Bulletin {
         voucher(&self.salt, chain).iter().all(|name| self.names.binary_search(name).is_ok())
     }
 
-    /// Whether it withholds its word from `key`, and so from all below that have no voucher.
+    /// Whether the bulletin lists `key`. It then clears neither that key nor any key below it that has no voucher.
     pub fn lists(&self, key: &Key) -> bool {
         !self.names.is_empty() && self.names.binary_search(&name(&self.salt, key)).is_ok()
     }

@@ -1,7 +1,7 @@
-//! The fact by which an admin says whom a roster of hers adds and drops. The list alone does not show that, since it
-//! does not name the one that it was made from.
+//! The fact by which an admin says which members a roster of hers adds and drops. The roster alone does not show that,
+//! since it does not name the roster from which it was made.
 //!
-//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+//! The trust rules do not know this kind of fact. So it changes no verdict, and earlier releases forward it.
 
 use super::{Body, Key, Scope};
 
@@ -15,7 +15,7 @@ const REPLACES: u8 = 2;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RosterEdit {
     pub team: Scope,
-    /// That of the roster which the edit made.
+    /// The version of the roster that the edit made.
     pub version: u64,
     pub changes: Vec<(Key, Change)>,
 }
@@ -25,8 +25,8 @@ pub struct RosterEdit {
 pub enum Change {
     Dropped,
     Added,
-    /// It took the place of this earlier key of its device, or kept its own. Nobody decided thereby whether the
-    /// device belongs.
+    /// The key replaced this earlier key of its device, or kept its own place. That is no decision about whether the
+    /// device belongs to the team.
     Replaces(Key),
 }
 

@@ -41,7 +41,7 @@ impl Claim {
 
 /// Whether every claim holds, at less than half the cost of asking each.
 pub fn all_hold<'a>(claims: impl IntoIterator<Item = &'a Claim>) -> bool {
-    // The batch's coefficients must be unknown to whoever chose the claims. A hash of them all is.
+    // The batch's coefficients must be unknown to whoever chose the claims. A hash of all the claims meets that need.
     let mut transcript = blake3::Hasher::new_derive_key("meetsync 1 batch coefficients");
     let (mut verifier, mut unhashed) = (batch::Verifier::new(), Vec::new());
     for claim in claims {

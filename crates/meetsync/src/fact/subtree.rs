@@ -15,7 +15,7 @@ pub struct Subtree(Arc<[Key]>);
 
 /// In a path, the byte before each key.
 const BELOW: u8 = 1;
-/// In a path, the byte after the last key. It is the lower, so a subtree's own facts precede those below it.
+/// In a path, the byte after the last key. It is lower than `BELOW`, so a subtree's own facts precede those below it.
 const OWN: u8 = 0;
 pub(crate) const STEP_BYTES: usize = 1 + size_of::<Key>();
 

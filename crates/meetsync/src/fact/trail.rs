@@ -51,7 +51,7 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
-    /// The kind of the fact in which the new key's sponsor passes it on.
+    /// The kind of the fact in which the new key's sponsor passes the trail on.
     pub const KIND: u8 = 11;
     /// A request must fit a QR code.
     pub const MAX_STEPS: usize = 8;

@@ -1,16 +1,18 @@
-//! The facts in which a sponsor passes on the earlier keys of a device that it has enrolled. They are of kinds that the trust
-//! rules do not know, so they change no verdict, and earlier releases forward them.
+//! **Key histories**: the facts in which a sponsor passes on the earlier keys of a device that it has enrolled. The
+//! trust rules do not know these kinds of fact. So they change no verdict, and earlier releases forward them.
 
 use super::trail::{Step, Trail};
 use super::{Body, Key, KeyUse, NetworkId};
 
-/// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
+/// The kind for a device of release 0.1.0. That release kept its old secrets, so each old key signed for the new key
+/// directly.
 pub(crate) const DIRECT_KIND: u8 = 8;
 pub(crate) const MAX_DIRECT: usize = 5;
 
 /// What a sponsor has said of the keys before one that it enrolled. It is not verified.
 pub(crate) enum Word {
-    /// With a bit for each step whose key the sponsor knows as an admin's. A promotion that is cut off reaches no revoker.
+    /// A trail, with a bit for each step whose key the sponsor knows as an admin's. Whoever revokes the key may not
+    /// know that, since a cut-off promotion is not passed on.
     Trail(Trail, u8),
     Direct(Key, Vec<Step>),
 }

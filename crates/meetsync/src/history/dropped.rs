@@ -1,7 +1,7 @@
 //! Whether a device was taken off a team's roster, for a tool that would otherwise put it back unasked.
 //!
-//! A removal counts here even if it is cut off, since its admin may have been honest at the time. Devices may differ in
-//! those, so this only decides when a person is asked.
+//! A removal counts here even if it is cut off, since its admin may have been honest at the time. Devices may hold
+//! different cut-off facts, so the result only decides when a person is asked.
 
 use std::collections::HashSet;
 
@@ -10,7 +10,7 @@ use crate::fact::{Key, Scope};
 use crate::store::{Listing, Mentioned, Result, ScanControl};
 use crate::trust::Trust;
 
-/// A thief can sign any number. Past this many, the device counts as dropped, so that the admin decides.
+/// A thief can sign any number of rosters. Past this many, the device counts as dropped, so that the admin decides.
 const MAX_ROSTERS_READ: usize = 16_384;
 
 impl Trust<'_> {
@@ -19,15 +19,17 @@ impl Trust<'_> {
         if self.holds_removal(team, keys)? {
             return Ok(Lookup::Found);
         }
-        // A revoked key is usually dropped too, and the facts of an admin who has fallen since may never have come here.
+        // A revoked key is usually dropped too, and the facts of an admin who has since been revoked or cut off may
+        // never have come here.
         if (self.view().was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin(team, old)? {
             return Ok(Lookup::Unknown(Gap::CutOff));
         }
         Ok(held.within(team).into())
     }
 
-    /// Those above `key` count only if it is revoked. Every cut-off key has one, and a compaction drops its enrollment
-    /// together with their facts.
+    /// Whether an admin of `team` may be revoked or cut off. The admins above `key` count only if `key` itself is
+    /// revoked. Every cut-off key has such an admin, and a compaction drops the key's enrollment together with that
+    /// admin's facts.
     fn has_fallen_admin(&self, team: &Scope, key: &Key) -> Result<bool> {
         let mut above = HashSet::new();
         if !self.is_revoked(key)? {

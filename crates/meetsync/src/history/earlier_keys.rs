@@ -1,4 +1,5 @@
-//! Which keys a device had before its present one, by the [words](crate::fact::word) of their sponsors.
+//! Which keys a device had before its present one, according to the [key histories](crate::fact::word) that their
+//! sponsors have signed.
 
 use std::collections::HashMap;
 
@@ -11,10 +12,10 @@ use crate::fact::{Body, Key, KeyUse, Role, Scope};
 use crate::store::{Position, Result, Subtree, View, in_fair_order};
 use crate::trust::Trust;
 
-/// Of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors are asked. A thief can make
-/// any number of each, and `revoke` must not wait.
+/// The most that a search reads of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors
+/// it looks up. A thief can make any number of each, and `revoke` must not wait.
 pub(crate) const MAX_READ_EACH: usize = 16 * 1024;
-/// Of a revoked device's words. Its flood must cost little from then on.
+/// The most key histories that are read of a revoked device. Its flood must cost little once it is revoked.
 pub(crate) const MAX_READ_REVOKED: usize = 8;
 const MAX_SPONSORS: usize = 4;
 const MAX_SEARCHED: usize = 1 + Trail::MAX_STEPS;
@@ -25,12 +26,13 @@ const MAX_SEARCHED: usize = 1 + Trail::MAX_STEPS;
 pub struct EarlierKey {
     /// It has itself signed for the key that followed it.
     pub key: Key,
-    /// Its device, a sponsor or this device knows it as an admin's. A team may hang from it, and would fall if it were revoked.
+    /// Its device, a sponsor or this device knows it as an admin's key. A team may depend on it, and would be cut off
+    /// if it were revoked.
     pub was_admin: bool,
 }
 
 impl Word {
-    /// Where the first words of the last key of `sponsor` lie, in the order in which they came.
+    /// Where the first key histories by the last key of `sponsor` lie in the log, in the order in which they came.
     pub fn positions(view: &View, sponsor: &Subtree) -> Result<Vec<Position>> {
         Self::some_positions(view, sponsor, MAX_READ_EACH)
     }
@@ -71,7 +73,7 @@ impl Word {
 /// What searches in one view share, so that they read and verify nothing twice.
 #[derive(Default)]
 pub(crate) struct WordIndex {
-    /// Where each signer's words lie, and how the keys begin that they speak of.
+    /// Where each signer's key histories lie, each with the first bytes of the key that it is about.
     words: HashMap<Subtree, Vec<([u8; 8], Position)>>,
     /// A thief can give thousands of keys the same earlier one.
     said: HashMap<Key, Said>,
@@ -86,7 +88,7 @@ struct Said {
 }
 
 impl WordIndex {
-    /// Where the words of `signer` that may be on `key` lie, and how many it has signed in all.
+    /// Where those key histories of `signer` lie that may be about `key`, and how many histories it has signed in all.
     fn find(&mut self, view: &View, signer: &Subtree, key: &Key) -> Result<(Vec<Position>, usize)> {
         let start = |key: &Key| std::array::from_fn(|at| key.0[at]);
         if !self.words.contains_key(signer) {
@@ -103,8 +105,8 @@ impl WordIndex {
 }
 
 impl Trust<'_> {
-    /// The proved earlier keys of the device with `key`, the latest first. Only a key and its own sponsors can speak of it, and
-    /// their word stands when they are cut off.
+    /// The proved earlier keys of the device with `key`, the latest first. Only a key and its own sponsors can sign its
+    /// history, and that history still counts when they are cut off.
     pub(crate) fn earlier_keys(
         &self,
         held: &Holdings,
@@ -113,7 +115,7 @@ impl Trust<'_> {
     ) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
         let (mut next, mut others) = (0, self.words_on(held, key)?);
-        // A cut-off key's enrollment is missing together with the word on it.
+        // A cut-off key's enrollment may be missing, together with its key history.
         if self.grants(key)?.is_empty() && self.may_lack_cut_off(&Scope::ALL)? {
             others = Err(Gap::CutOff);
         }
@@ -165,7 +167,8 @@ impl Trust<'_> {
         Ok(said)
     }
 
-    /// Whether the words of `key` and of all its sponsors are held. An unknown key may be a subkey in any scope.
+    /// Whether the store holds the key histories signed by `key` and by all its sponsors. An unknown key may be a
+    /// subkey in any scope.
     fn words_on(&self, held: &Holdings, key: &Key) -> Result<Absence> {
         let mut absence = held.within(&Scope::ALL);
         if absence == Err(Gap::NotKept) {
@@ -182,7 +185,7 @@ impl Trust<'_> {
         Ok(absence)
     }
 
-    /// The first of each kind to have come, whatever the sponsor's thief has added.
+    /// The first key history of each kind to have come, whatever the sponsor's thief has added since.
     pub(crate) fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
         for at in words {

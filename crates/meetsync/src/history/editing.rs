@@ -91,8 +91,9 @@ impl Trust<'_> {
         Ok(self.view().roster_at(one.at)?.0 == *roster)
     }
 
-    /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any
-    /// by `own`. It reads them all. So is one that an edit has dropped, even an edit that is cut off.
+    /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or
+    /// any by `own`. This reads all the team's rosters. The result also has each unlisted key that an edit has dropped,
+    /// even if that edit is cut off.
     pub fn dropped_from(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Vec<Key>> {
         let in_force = self.apparent_roster(team)?;
         let is_out = |key: &&Key| !in_force.as_ref().is_some_and(|roster| roster.lists(key));

@@ -1,7 +1,8 @@
-//! Tells "this store holds none" from "there is none".
+//! Tells "this store holds none" from "none exists".
 //!
-//! The verdicts have `freshness` for that. This is for the tools, which also work when the device is stale. A search
-//! whose emptiness decides something gives an [`Absence`], and only [`Holdings`] can say that it is [`Covered`].
+//! For verdicts, `freshness` does that. This module is for the tools, which also work when the device is stale. If an
+//! empty result of a search decides something, the search gives an [`Absence`], and only [`Holdings`] can say that it
+//! is [`Covered`].
 
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,7 @@ pub enum Gap {
     TooMuchToRead,
 }
 
-/// Whether what a search has not found does not exist.
+/// Whether an empty result of a search proves that nothing exists.
 pub type Absence = Result<Covered, Gap>;
 
 /// The outcome of a search for one thing.
@@ -54,7 +55,8 @@ pub struct Findings<T> {
     pub others: Absence,
 }
 
-/// What a store has caught up on. Take it before the view that is searched, which could otherwise be from before that.
+/// What a store has caught up on. Take this before the view that is searched, since the view could otherwise be from
+/// before the store caught up.
 pub struct Holdings<'a> {
     keep: Option<&'a Keep>,
     is_caught_up: bool,
@@ -70,7 +72,7 @@ impl<'a> Holdings<'a> {
         self.covers(|keep| keep.holds(scope))
     }
 
-    /// For the bulletins, and the words on earlier keys, that are signed under `signer`.
+    /// For the bulletins and the key histories that are signed under `signer`.
     pub fn statements_of(&self, signer: &Grant) -> Absence {
         self.covers(|keep| keep.has_statements_of(signer))
     }

@@ -35,7 +35,8 @@ struct Step {
 struct History {
     additions: BTreeSet<Step>,
     removals: BTreeSet<Step>,
-    /// By a live edit or her own. One that is cut off may be a thief's, and a bare list may never have known the key.
+    /// The version at which a live edit, or one of this admin's own, removed the key. A cut-off edit may be a thief's,
+    /// and a roster without an edit may never have known the key.
     surely_removed_at: Option<u64>,
     first_listed_at: Option<u64>,
     is_replaced: bool,

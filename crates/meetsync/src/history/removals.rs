@@ -1,6 +1,7 @@
-//! Whom the copy of a roster may put back against a removal. It only chooses whom a plan points out.
+//! Finds the members whom the copy of a roster may put back although they were removed. The result only decides which
+//! members a plan points out.
 //!
-//! Cut-off rosters do not travel, so a later removal may well have a lower version than they have.
+//! Cut-off rosters are not passed on, so a later removal may well have a lower version than they have.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
@@ -29,7 +30,7 @@ impl Removals {
     pub fn is_undone_by(&self, key: &Key, version: u64) -> bool {
         let Some(own) = self.0.get(key) else { return false };
         let device = || own.earlier_keys.iter().filter_map(|key| self.0.get(key)).chain([own]);
-        // Her own addition answers a removal only if she held that when she signed.
+        // The admin's own addition overrules a removal only if she held that removal when she signed.
         let is_answered = |(dropped, held_at): (u64, Position)| {
             device().any(|one| {
                 one.added_live_by_another > Some(dropped)

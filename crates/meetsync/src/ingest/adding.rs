@@ -23,7 +23,7 @@ pub struct CheckedFacts {
     facts: Vec<Result<Verified, Refusal>>,
     prefetch: Option<Prefetch>,
     are_of_snapshot: bool,
-    /// Which store they were checked for. What was looked up there would garble another.
+    /// The store for which the facts were checked. The results of lookups in one store would corrupt another.
     store: u64,
     /// The revocations and notices that another store had flagged as those of members.
     of_members: HashSet<FactId>,
@@ -92,8 +92,8 @@ impl Ledger {
         self.add_or_keep(checked, false, None)
     }
 
-    /// As [`Self::add`], for facts that this device has just signed. No peer could bring those back after
-    /// damage, so they are stored unpacked.
+    /// As [`Self::add`], for facts that this device has just signed. No peer could bring those back after damage, so
+    /// they are stored unpacked.
     pub fn add_own<F: AsRef<[u8]>>(&self, facts: &[F]) -> Result<Vec<Intake>> {
         self.add_or_keep(self.check_facts(facts), true, None)
     }
@@ -109,14 +109,16 @@ impl Ledger {
         self.without_note(|| self.commit_or_keep(checked, are_own, guard))
     }
 
-    /// The home keeps the revocations that the commit does not take, and its rosters and admins are awaited.
+    /// Commits the facts. If the commit does not take them, the write-ahead log keeps their revocations, and their
+    /// rosters and admins are awaited.
     fn commit_or_keep(
         &self,
         checked: CheckedFacts,
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
-        // What this device has failed to sign has reached nobody, and half a snapshot leaves it to catch up.
+        // A fact that this device has failed to sign has reached nobody. And a device with half a snapshot has to catch
+        // up anyway.
         let are_awaited = !are_own && !checked.are_of_snapshot;
         let (intakes, checked) = (self.commit_added(&checked, are_own, guard), checked.facts);
         let is_declined = |place: usize| match &intakes {
@@ -126,7 +128,7 @@ impl Ledger {
         let declined = checked.iter().enumerate().filter(|(place, _)| is_declined(*place));
         let declined = declined.filter_map(|(_, fact)| fact.as_deref().ok());
         let is_kept = self.keep(FactSource::Operator, declined.clone());
-        // Once a disk has failed, an import leaves out other facts, which its repetition then has.
+        // Once a disk has failed, an import leaves out other kinds of fact, which a repeated import then includes.
         let deciding = checked.iter().flatten().filter(|fact| fact.can_change_a_roster());
         let hash = || FactId::of(&deciding.clone().flat_map(|fact| fact.id().0).collect_vec());
         if declined.clone().next().is_none() {
@@ -210,13 +212,13 @@ impl Ledger {
         }
         let is_cut_short = commit_builder.is_cut_short;
         if *are_of_snapshot && self.second_copy.is_none() {
-            // With no copy to wait for, the home would let them go as soon as the log has them.
+            // With no copy to wait for, the write-ahead log would drop them as soon as the store's log has them.
             commit_builder.commit_with(0)?;
         } else {
             commit_builder.commit()?;
         }
         if checked.iter().flatten().any(|fact| fact.revoked_key().is_some()) {
-            // Also one that was held already.
+            // This also applies to a revocation that was held already.
             self.check_kept()?;
         }
         // These facts are durable whatever becomes of those that waited for them.
@@ -237,8 +239,8 @@ impl Ledger {
         self.fill_second_copy()
     }
 
-    /// A commit copies only a key's first revocation. Older ones, such as a snapshot's, reach the second copy only once
-    /// the store has taken back all that this has.
+    /// A commit writes only a key's first revocation to the second copy. Older revocations, such as a snapshot's, reach
+    /// the second copy only once the store has taken back all that the second copy has.
     fn check_held_twice<'f>(&self, view: &View, facts: impl Iterator<Item = &'f Verified>) -> Result<()> {
         let Err(error) = self.check_restored(view) else { return Ok(()) };
         for key in facts.filter_map(|fact| fact.revoked_key()) {

@@ -9,7 +9,7 @@ use crate::store::{Result, RosterName, Subtree, View};
 use crate::trust::Trust;
 
 impl Ledger {
-    /// Records that the store has caught up, but for the `doubted` keys.
+    /// Records that the store has caught up, except for the unconfirmed keys.
     pub fn mark_caught_up(&self, trust: &Trust, doubted: Option<Subtree>) -> Result<()> {
         if !self.await_forgotten_rosters(trust)? {
             return Err(std::io::Error::other("could not save which rosters it has lost").into());
@@ -19,8 +19,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// For a store that has just been opened or rewritten. It may have caught up elsewhere, and then have taken the place of
-    /// this device's. One that has been repaired lacks little, and its admin must not sign a lost version again.
+    /// Checks a store that has just been opened or rewritten. It may have caught up elsewhere, and then have replaced
+    /// this device's store. A store that has been repaired lacks little, and its admin must not sign a lost version
+    /// again.
     pub(crate) fn check_loaded_store(&self, view: &View) -> Result<()> {
         let (is_caught_up, is_repaired) = (self.store().is_caught_up(), !view.has_revocations_of(0));
         if is_caught_up || is_repaired {
@@ -36,7 +37,8 @@ impl Ledger {
     fn await_forgotten_rosters(&self, trust: &Trust) -> Result<bool> {
         let view = trust.view();
         let Some(held) = self.store().rosters_to_check(view)? else { return Ok(true) };
-        // Each signer's highest that would decide now, and those that would if a higher one fell.
+        // Each signer's highest roster that would decide now, and those that would decide if a higher one were out of
+        // force.
         let (mut deciding, mut spare) = (Vec::new(), Vec::new());
         let is_held =
             |name: &RosterName| view.has_roster(&name.chain, &name.team, name.version, name.members);

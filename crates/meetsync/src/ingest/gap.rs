@@ -1,14 +1,16 @@
-//! The **gap**: the device knows that its disk has cost it facts, and cannot say which.
+//! The **gap**: the device knows that its disk has made it miss facts, and cannot say which.
 //!
 //! A peer that is told of a full disk holds back all but revocations, and damage can take records that no index names.
 //! Any of those facts could be a roster that removes a member. So while a gap is open, the device answers nothing about
 //! teams, and tells its peers that it is no witness for them. It still answers about keys.
 //!
-//! Each [cause](Cause) ends when its source has delivered again. A source may be gone for good, so each also ends after
-//! one period with room. `journal/decisions/the-gap.md` has the rules that were tried, and the attacks on this one.
+//! Each [cause](Cause) ends when its source has delivered again. A source may be gone for good, so each cause also ends
+//! after one period with room. `journal/decisions/the-gap.md` has the rules that were tried, and the attacks on this
+//! one.
 //!
-//! The gap is kept in a file on both disks. A disk that has no block or inode left can still rename a file, so the causes
-//! that cannot be written there go into the name of an empty one, the **marker**, which is made in advance.
+//! The gap is kept in a file on both disks. A disk that has no block or inode left can still rename a file. So the
+//! causes that cannot be written to the file go into the name of an empty file, the **marker**, which is made in
+//! advance.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,8 +32,9 @@ const ALL_SAVED: &str = "gap-saved";
 /// The longest name that the usual file systems take.
 const MAX_NAME_BYTES: usize = 255;
 
-/// A peer hears of a gap as of a missing admin of the whole network, which release 077a285c understands too. These stand
-/// for her chain. Both are weak keys, whose signatures never verify, so nobody can enroll or revoke them.
+/// A gap is reported to peers as a missing admin of the whole network, which release 077a285c understands too. These
+/// keys stand for that admin's chain. Both are weak keys, whose signatures never verify, so nobody can enroll or revoke
+/// them.
 const NOT_RECEIVED: Key = Key([0; 32]);
 const LOST: Key = Key([0xff; 32]);
 
@@ -69,7 +72,7 @@ struct Waits {
 }
 
 pub(super) struct Gap {
-    /// The store's, and the second if there is one.
+    /// The store's disk, and the second disk if there is one.
     disks: Vec<Arc<dyn Disk>>,
     network: NetworkId,
     clock: Arc<dyn Clock>,
@@ -308,7 +311,8 @@ impl Ledger {
         lacked: &[LackedRoster],
     ) -> Result<()> {
         let cause = Cause::HeldBackBy(peer);
-        // It may have lost what it held back. If a gap of any kind counted, two full disks would wait for each other.
+        // The peer may have lost what it held back. If a gap of any kind counted here, two full disks would wait for
+        // each other.
         let has_lost =
             || Ok(lacked.iter().any(|it| it.0[..] == [LOST]) || names_deciding_roster(trust, lacked)?);
         if self.gap.waits().has(cause) && !(has_lost() as Result<bool>)? {
@@ -349,7 +353,7 @@ impl Ledger {
         }
     }
 
-    /// On the operator's word.
+    /// Closes the gap because the operator says so.
     pub(crate) fn close_gap(&self) {
         self.gap.close(|_| true);
     }

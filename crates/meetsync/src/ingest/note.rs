@@ -1,11 +1,12 @@
-//! The file of the **note at rest**, from which a killed app takes its agreements back. `device/maintain/resuming.rs` says
-//! what it holds.
+//! The file of **saved agreements**, from which a killed app takes its agreements back. The code calls it the note.
+//! `device/maintain/resuming.rs` says what it holds.
 //!
-//! It exists only while nothing is arriving: whatever may bring news removes it first. So a device that is killed with
-//! news which no disk has taken finds no note. It is never synced, since no start believes it after a power loss.
+//! The file exists only while nothing is arriving: whatever may bring news removes it first. So a device that is killed
+//! with news that no disk has taken finds no note. The file is never synced, since no start believes it after a power
+//! loss.
 //!
 //! On a full disk, the room of a removed note would go to the next write, and no later note would fit. So a second file
-//! holds room for it.
+//! holds room for the note.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ const FILE: &str = "at-rest";
 const ROOM: &str = "room-for-note";
 const BLOCK_BYTES: usize = 4096;
 
-/// Stands for everything that the note's agreements depend on.
+/// A hash of everything on which the saved agreements depend.
 pub(crate) type Stamp = [u8; 32];
 
 pub(crate) struct Note {
@@ -35,7 +36,7 @@ struct State {
     open: usize,
     begun: u64,
     may_exist: bool,
-    /// It could not be removed.
+    /// The note could not be removed.
     is_stuck: bool,
     is_due: bool,
     last_stamp: Stamp,
@@ -44,7 +45,7 @@ struct State {
     room_bytes: usize,
 }
 
-/// Shows that the device was at rest. It is void once anything has begun since.
+/// Shows that the device was idle. It is void once any meeting or commit has begun since.
 pub(crate) struct Rest(u64);
 
 impl Note {
@@ -82,7 +83,7 @@ impl Note {
         }
     }
 
-    /// Returns whether that was the last.
+    /// Ends one meeting or commit, and returns whether that was the last.
     fn end(&self) -> bool {
         let state = &mut *self.state.lock();
         (state.open, state.is_due) = (state.open - 1, true);
@@ -102,7 +103,7 @@ impl Note {
         is_at_rest.then_some(Rest(state.begun))
     }
 
-    /// Does nothing if the note is there already, or the rest has ended.
+    /// Does nothing if the note is there already, or if the device is no longer idle.
     pub fn write(&self, rest: Rest, stamp: Stamp, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.state.lock();
         let is_renewal = stamp == state.last_stamp;

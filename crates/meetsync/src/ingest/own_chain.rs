@@ -18,7 +18,8 @@ pub(super) struct MissingChain {
 }
 
 impl Ledger {
-    /// Stores it from the reserve if need be, and returns whether that succeeded. If not, maintenance tries again.
+    /// Stores the chain, from the reserve if need be, and returns whether that succeeded. If not, maintenance tries
+    /// again.
     pub(crate) fn store_own_chain(&self, chain: &[Fact]) -> bool {
         let verified = self.verify(chain).into_iter().flatten().collect_vec();
         let stored = self.readmit(&verified).and_then(|commit_builder| commit_builder.commit());
@@ -36,7 +37,7 @@ impl Ledger {
         self.lacks_own_chain() && self.store().view().is_ok() && self.store_own_chain(&chain)
     }
 
-    /// Empty unless the store has not taken it.
+    /// The device's own chain if the store has not taken it, and otherwise nothing.
     pub(crate) fn missing_chain(&self) -> Vec<Fact> {
         self.missing_chain.lock().as_ref().map_or_else(Vec::new, |missing| missing.facts.clone())
     }

@@ -45,11 +45,11 @@ impl Marker {
 }
 
 pub(super) struct Releasing {
-    /// How many commits were cut short, and how many of those are made up for. Both change under the commit lock,
-    /// but for a search that fails, which counts as cut short and commits nothing.
+    /// How many commits were cut short, and for how many of those the work has been finished. Both counts change under
+    /// the commit lock, except after a failed search, which counts as cut short and commits nothing.
     cut_short: AtomicU64,
     finished: AtomicU64,
-    /// As it is on disk. It too changes under the commit lock.
+    /// The marker as it is on disk. It too changes under the commit lock.
     marker: Mutex<Option<Marker>>,
     turn: Mutex<()>,
     has_failed: AtomicBool,

@@ -1,4 +1,4 @@
-//! Takes back the facts that a repair could not read because every copy of a card was lost.
+//! Takes back the facts that a repair could not decode, because every copy of a signer summary was lost.
 
 use parking_lot::Mutex;
 
@@ -39,8 +39,8 @@ impl Ledger {
         self.search_step(&mut state)
     }
 
-    /// Takes back all that the enrollments held allow, and returns whether `seen` has that already. If not, an answer
-    /// from it could rest on an older roster than one that was acknowledged.
+    /// Takes back all the facts that the held enrollments make decodable, and returns whether `seen` has them already.
+    /// If not, an answer from `seen` could rest on an older roster than one that was acknowledged.
     pub(crate) fn settle_remnants(&self, seen: &View) -> Result<bool> {
         // A device that has lost its past answers nothing anyway until it has caught up.
         if !seen.may_have_remnants() || !(self.store().is_caught_up() || self.store().needs_no_confirming()) {
@@ -52,7 +52,7 @@ impl Ledger {
         Ok(seen.end() >= state.searched_up_to)
     }
 
-    /// Searches to the end, and returns whether any remnant still lacks an enrollment.
+    /// Searches to the end, and returns whether any undecodable record still lacks an enrollment.
     pub(crate) fn has_remnants_left(&self) -> Result<bool> {
         if !self.store().view()?.may_have_remnants() {
             return Ok(false);

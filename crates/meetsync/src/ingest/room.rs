@@ -36,7 +36,7 @@ pub(super) struct RoomSearch {
 struct Candidates {
     as_of: LogPoint,
     costs: RangeInclusive<u64>,
-    /// In order. `None` if it is quicker to search from the top, which no thief can make long.
+    /// The admins, in order. `None` if it is quicker to search from the top, which no thief can make slow.
     admins: Option<Vec<Subtree>>,
 }
 

@@ -145,13 +145,14 @@ pub struct Request {
     pub consent: Consent,
     /// What the device would like its sponsor to call it.
     pub name: Option<Nickname>,
-    /// In a rescue, the old key's word for the new one.
+    /// In a rescue, the old key's signature for the new one.
     pub rescue: Option<RescueProof>,
 }
 
 impl Request {
-    /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the key that claims the new one
-    /// as its successor. Anyone can claim that of another's request, so see [`Device::review_requests`](crate::Device::review_requests).
+    /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the key that claims the new one as
+    /// its successor. Anyone can claim that of another's request, so see
+    /// [`Device::review_requests`](crate::Device::review_requests).
     pub fn check(&self, network: NetworkId, sponsor: Key) -> Result<Option<Key>, TicketError> {
         match self.rescue {
             _ if (self.network, self.sponsor) != (network, sponsor) => {

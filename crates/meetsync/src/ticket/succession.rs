@@ -39,7 +39,7 @@ fn default_if_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     Ok(T::deserialize(from).unwrap_or_default())
 }
 
-/// The new key's word for the one old key of [`Request::rescue`], which is all that release 0.1.0 reads.
+/// The new key's signature for the one old key of [`Request::rescue`], which is all that release 0.1.0 reads.
 #[derive(Clone, Serialize, Deserialize)]
 struct Succession {
     signature: Signature,
@@ -84,8 +84,8 @@ impl WholeRequest {
         Ok(())
     }
 
-    /// Says that the key is not a new one, and repeats the trail of its `last` request. The first sponsor's word on
-    /// that may be cut off, and then reaches nobody.
+    /// Says that the key is not a new one, and repeats the trail of its `last` request. The key history that the first
+    /// sponsor signed may be cut off, and then reaches nobody.
     pub fn keep_key(&mut self, last: Option<Self>) {
         self.keeps_key = true;
         let last = last.filter(|last| last.request.consent.key == self.request.consent.key);
@@ -121,7 +121,7 @@ impl WholeRequest {
         carried.flat_map(Fact::decode).filter(is_of_subkey).collect()
     }
 
-    /// What the sponsor is to pass on, if any earlier keys are proved.
+    /// The key history that the sponsor is to pass on, if any earlier keys are proved.
     pub(crate) fn word(&self) -> Option<Word> {
         if let Some(trail) = self.trail() {
             return Some(Word::Trail(trail, 0));

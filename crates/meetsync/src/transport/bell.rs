@@ -6,7 +6,7 @@ use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::task::Wake;
 
-/// Its descriptor can be read once it has been woken.
+/// The bell's file descriptor becomes readable once it has been rung.
 pub(super) struct Bell {
     rung: UnixDatagram,
     heard: UnixDatagram,

@@ -16,7 +16,7 @@ const MAX_READ_BYTES: u64 = 256 << 10;
 const LEAST_READ_BYTES: usize = 4 << 10;
 /// The most that a peer which has not been admitted can make this device buffer.
 const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
-/// Enough to announce, read the peer's first words, answer them and take their revocations.
+/// Enough steps to announce, read the peer's first messages, answer them and take their revocations.
 const OPENING_STEPS: usize = 6;
 
 /// Moves one session's bytes both ways, until it is over or the link goes down.
@@ -77,8 +77,8 @@ impl Driver {
         }
     }
 
-    /// The meeting is cut once so many bytes have been read and written, as [`Schedule::byte_limit`](super::Schedule::byte_limit)
-    /// asks for on a metered link.
+    /// The meeting is cut once so many bytes have been read and written, as
+    /// [`Schedule::byte_limit`](super::Schedule::byte_limit) asks for on a metered link.
     #[must_use]
     pub fn with_byte_limit(mut self, limit: Option<u64>) -> Self {
         self.bytes_left = limit.unwrap_or(u64::MAX);
@@ -173,7 +173,7 @@ impl Driver {
             match self.step_once(stream, true) {
                 step if self.session.is_admitted() => return step,
                 DriverStep::Again => {}
-                // The peer's first words may have come during that wait.
+                // The peer's first messages may have come during that wait.
                 DriverStep::Wait { .. } if !has_read => {}
                 step => return step,
             }

@@ -120,7 +120,7 @@ impl Trust<'_> {
         Ok(self.live_grants(key)?.into_iter().take(MAX_TEAMS).collect())
     }
 
-    /// What the answers about a key's own teams rest on, and the marks of those teams' subkeys.
+    /// What the answers about a key's own teams rest on, and the markers of those teams' subkeys.
     pub(crate) fn basis_of_own_teams(&self, key: &Key) -> Result<Vec<Span>> {
         let mut spans = Vec::new();
         for grant in self.own_teams(key)? {

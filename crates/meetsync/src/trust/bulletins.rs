@@ -44,7 +44,7 @@ pub(super) struct NewestBulletins(Cache<Signer, Newest, ByNames>);
 #[derive(Clone)]
 struct Newest {
     as_of: LogPoint,
-    /// The readings of the clock for which it is the one.
+    /// The range of dates during which this bulletin is the one that counts.
     dates: RangeInclusive<Date>,
     signed: Option<Arc<SignedBulletin>>,
 }
@@ -73,7 +73,7 @@ impl Grant {
 }
 
 impl Trust<'_> {
-    /// The latest word on the chain of any of the live `grants`, when the clock reads `now`.
+    /// The latest clearance of the chain of any of the live `grants`, when the clock reads `now`.
     pub fn clearance(&self, grants: &[Grant], now: Date) -> Result<Option<Clearance>> {
         let mut latest: Option<Clearance> = None;
         for grant in grants {
@@ -97,7 +97,7 @@ impl Trust<'_> {
         Ok(latest)
     }
 
-    /// The bulletin that speaks for the last key of `signer` under that chain, when the clock reads `now`.
+    /// The bulletin that counts for the last key of `signer` under that chain, when the clock reads `now`.
     pub fn newest_bulletin(&self, signer: &[Key], now: Date) -> Result<Option<Arc<SignedBulletin>>> {
         let (view, cache) = (&self.view, &self.memos.bulletins.0);
         if let Some(Newest { as_of, dates, signed }) = cache.get(signer)

@@ -27,8 +27,8 @@ impl Trust<'_> {
         }
     }
 
-    /// A key that is behind two of the lists, while nobody outside its subtree has signed a higher version. A root
-    /// has nobody above it to do that.
+    /// A key whose subtree has signed two of the conflicting lists, while nobody outside that subtree has signed a
+    /// higher version. A root has nobody above it to do that.
     fn maker_who_hides(&self, conflict: &Conflict) -> Result<Option<Key>> {
         let makers: Vec<_> =
             conflict.documents.iter().map(|one| self.maker(one, &conflict.team)).try_collect()?;
@@ -47,8 +47,9 @@ impl Trust<'_> {
         Ok(makers.pop())
     }
 
-    /// A list's signer, or the admin of just this team who is above it: her thief can make any number of admins. A
-    /// coordinator does not count, since two honest admins of a team are below one too.
+    /// The key that is responsible for a list: its signer, or the admin of just this team who is above the signer,
+    /// since her thief can make any number of admins. A coordinator does not count, since two honest admins of a team
+    /// are below a coordinator too.
     fn maker(&self, document: &Document, team: &Scope) -> Result<Key> {
         let via = self.fact(&document.id)?.and_then(|fact| fact.via());
         let ancestry = via.map(|via| self.ancestry(&via)).transpose()?.unwrap_or_default();

@@ -1,7 +1,7 @@
 //! Edits that the roster in force has undone. `journal/decisions/roster-edits.md` has the reasons.
 //!
-//! A key is flagged if that roster contradicts the highest live [edit](crate::fact::RosterEdit) that names it. A key that
-//! has only taken the place of its device's earlier keys answers for the edits that name those.
+//! A key is flagged if that roster contradicts the highest live [edit](crate::fact::RosterEdit) that names the key. A
+//! key that has only replaced its device's earlier keys inherits the edits that name those.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;

@@ -1,4 +1,5 @@
-//! The privileged questions. Each [settles](super::settling) once, and `freshness` then answers it by reading alone.
+//! The privileged questions. Each question first [finishes any unfinished work](super::settling) that could change its
+//! answer. `freshness` then answers it by reading alone.
 
 use std::time::Duration;
 
@@ -59,7 +60,7 @@ impl Device {
     #[cfg(feature = "internals")]
     #[doc(hidden)]
     pub fn verdict_at_hand(&self, key: &Key, team: Option<&Scope>) -> Option<Answer<bool>> {
-        /// Several times what a first question about a team takes, and still a fraction of a millisecond.
+        /// Several times the reads that a first question about a team takes, and still a fraction of a millisecond.
         const MOST_READS: u32 = 128;
         // Only real files can be in the system's cache.
         let reads = if self.store().disk().path().is_some() { MOST_READS } else { 0 };
@@ -98,8 +99,8 @@ impl Device {
         Ok((context.trust, why))
     }
 
-    /// Puts an app's question about `key` or `team`. It waits for a revocation that is ahead of its commit only if it would
-    /// otherwise be refused.
+    /// Asks an app's question about `key` or `team`. The question waits for the commit of a revocation that is already
+    /// in force only if it would otherwise be refused.
     pub(super) fn ask<'d, T>(
         &'d self,
         key: Option<&Key>,
@@ -116,7 +117,8 @@ impl Device {
         }
     }
 
-    /// If it is refused, it is put again with the team words of the scopes of `key` and `team`.
+    /// If the question is refused, it is asked again with the further agreements that partial witnesses have given for
+    /// the scopes of `key` and `team`.
     fn ask_in<'d, T>(
         &self,
         settled: &Settled<'d>,

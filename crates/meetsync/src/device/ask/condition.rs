@@ -1,4 +1,4 @@
-//! Finds out what condition the device is in, for `freshness` to say whether it answers at all.
+//! Collects the device's condition, from which `freshness` decides whether the device answers at all.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use crate::freshness::{Agreements, Condition, Staleness};
 use crate::trust::{Grant, Standing, Trust};
 
 impl Device {
-    /// How much longer the device answers anything, or why it answers nothing.
+    /// For how much longer the device answers any question, or why it answers none.
     pub(crate) fn freshness(&self) -> Result<Result<Duration, Staleness>, Error> {
         self.check_process()?;
         let agreements = self.0.agreements.lock().clone();
@@ -53,8 +53,8 @@ impl Device {
         })
     }
 
-    /// Whether its key is cut off in a store that has lost its past. The revocations outlast a wipe, but the enrollments
-    /// of a handover do not, so every other device may trust the key.
+    /// Whether the device's own key is cut off in a store that has lost its past. Revocations outlast a wipe, but the
+    /// enrollments of a handover do not. So every other device may still trust the key.
     pub(in crate::device) fn is_cut_off_by_old_chain(&self, trust: &Trust) -> Result<bool, Error> {
         let has_lost_past = !self.store().is_caught_up() && !self.store().is_made_with(&self.key());
         Ok(has_lost_past && trust.standing(&self.key())? == Standing::CutOff)

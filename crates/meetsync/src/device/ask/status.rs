@@ -7,7 +7,7 @@ use crate::meeting::Offer;
 use crate::store::{Position, Subtree};
 use crate::trust::{Standing, Trust};
 
-/// A stolen admin can make up any number of teams.
+/// A cap, since a stolen admin can make up any number of teams.
 const OWN_TEAMS_ASKED: usize = 64;
 
 /// A look at a device. It works when the device is stale.
@@ -110,7 +110,7 @@ impl Device {
 
     fn answers_own_team(&self, trust: &Trust, partly_stale: Option<&Staleness>) -> Result<bool, Error> {
         let Some(own) = trust.best_grant(&self.key())? else { return Ok(false) };
-        // It would have that roster, but none of the team's subkeys, and could deny nobody.
+        // The device would have that team's roster but none of its subkeys, so it could deny nobody.
         if trust.view().keep().is_some_and(|keep| !keep.holds(&own.scope)) {
             return Ok(false);
         }

@@ -7,14 +7,16 @@ use crate::device::{Device, Settings};
 use crate::platform::{Ballast, Platform};
 use crate::store::Store;
 
-/// A week's growth at 20,000 facts a day is 8 MB in the busiest region, and 44 MB in the whole network. The rest is for
-/// what another program snatches between the device's own writes.
+/// A week's growth at 20,000 facts a day is 8 MB in the busiest region, and 44 MB in the whole network. The rest of the
+/// ballast makes up for space that another program takes between the device's own writes.
 const WEEK_OF_A_REGION_BYTES: u64 = 32 << 20;
 const WEEK_OF_THE_NETWORK_BYTES: u64 = 80 << 20;
-/// On a roomy disk, a store gets its ballast at this age. So one that is made only to try something costs no more.
+/// On a disk with plenty of room, a store gets its ballast only at this age. So a store that is made only for a quick
+/// trial costs no extra space.
 const FROM_AGE: Duration = Duration::from_secs(5 * 60);
 
-/// No other program takes room from a disk that is no real folder, so that has a ballast only if the settings ask for one.
+/// A disk that is not a real folder gets a ballast only if the settings ask for one, since no other program takes room
+/// from it.
 pub(in crate::device) fn install(
     platform: &mut Platform,
     settings: &Settings,

@@ -11,8 +11,8 @@ use crate::store::{Keep, View};
 use crate::{meeting, store};
 
 impl Device {
-    /// Whether revocations, seals or the device's own chain are waiting for the disk to take them. Nothing announces that
-    /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
+    /// Whether revocations, folder stamps or the device's own chain are waiting for the disk to take them. Nothing
+    /// announces that the disk works again, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
     pub fn is_waiting_for_disk(&self) -> bool {
         let ledger = &self.0.ledger;
         self.check_process().is_ok()
@@ -22,23 +22,26 @@ impl Device {
                 || ledger.migration_due_at().is_some())
     }
 
-    /// Fails with [`CallerError::UnreadableSector`] while a sector of the log is set aside. Its facts come back if it can
-    /// ever be read again, but not once the store has been deleted or replaced. So do that only on a person's word.
+    /// Fails with [`CallerError::UnreadableSector`] while a sector of the log is set aside. The sector's facts come
+    /// back if it ever becomes readable, but not once the store has been deleted or replaced. So delete or replace such
+    /// a store only if a person says so.
     pub fn check_replaceable(&self) -> Result<(), Error> {
         self.check_process()?;
         if self.store().has_sectors_aside() { Err(CallerError::UnreadableSector.into()) } else { Ok(()) }
     }
 
-    /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
-    /// enrollments, and takes back those that it can. It counts as compacted or repaired if that one does.
+    /// Call this on a store that is to replace the store of `old`, and has all its facts. The new store gets the
+    /// undecodable records that wait in the old one for lost enrollments, and takes back those that it can decode. It
+    /// counts as compacted or repaired if the old store does.
     #[doc(hidden)]
     pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
         self.store().carry_over_remnants(old.store())?;
         Ok(self.0.ledger.has_remnants_left().map(drop)?)
     }
 
-    /// For a store that is to replace that of `old`: it takes these facts of that one. If it keeps no less, it also takes
-    /// those that neither keeps any more, such as the bulletins of a coordinator who has been revoked.
+    /// Call this on a store that is to replace the store of `old`, to give it these facts of the old one. If the new
+    /// store keeps no less than the old, it also takes the facts that neither keeps any more, such as the bulletins of
+    /// a revoked coordinator.
     #[doc(hidden)]
     pub fn carry_over_facts(&self, old: &Device, facts: &[Fact]) -> Result<(), Error> {
         let (keeps_no_less, mut unkept) = (Keep::covers(self.store().keep(), old.store().keep()), Vec::new());
@@ -55,8 +58,8 @@ impl Device {
         Ok(())
     }
 
-    /// Restores what a new or repaired store may lack: the revocations in the second copy and the home, pending
-    /// facts that are due, and this device's own chain.
+    /// Restores what a new or repaired store may lack: the revocations in the second copy and the write-ahead log,
+    /// pending facts that are due, and this device's own chain.
     pub(in crate::device) fn restore_missing(&self) {
         if let Err(error) = self.0.ledger.maintain_second_copy() {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
@@ -65,10 +68,11 @@ impl Device {
         if let Err(error) = self.0.ledger.home.apply(&self.0.ledger) {
             tracing::warn!(%error, "could not yet put the latest revocations in force");
         }
-        // A repair leaves no marker for what is overdue, a snapshot has none, and one can be lost.
+        // Pending facts may be overdue without a marker file: a repair leaves none, a snapshot has none, and the file
+        // can be lost.
         let may_have_overdue = !self.store().is_caught_up()
             || self.store().view().is_ok_and(|view| view.was_rebuilt() || view.has_waiting().unwrap_or(true));
-        // A long release is left to maintenance, so that the device starts.
+        // A long release of pending facts is left to maintenance, so that it does not delay the start.
         if may_have_overdue
             && !self.0.ledger.is_releasing()
             && let Err(error) = self.0.ledger.release_overdue()
@@ -83,7 +87,7 @@ impl Device {
         self.0.ledger.home.maintain(&self.0.ledger);
     }
 
-    /// Returns whether there was a search to make. One that fails is made again after the next commit or start.
+    /// Returns whether a search was due. A search that fails is repeated after the next commit or start.
     pub(in crate::device) fn take_back_remnants(&self) -> bool {
         self.0.ledger.take_back_remnants().unwrap_or_else(|error| {
             tracing::warn!(%error, "could not take back the facts that referred to lost enrollments");

@@ -1,6 +1,8 @@
-//! **Scrubbing**: maintenance reads the whole store, a part each hour, to find the damage that no question meets.
+//! **Scrubbing**: maintenance reads the whole store, one part each hour, to find damage that no question would run
+//! into.
 //!
-//! Otherwise it would lie there until a second fault took the last copy, or the peers that hold it were gone.
+//! Otherwise such damage would go unnoticed until a second fault took the last copy, or until the peers that hold the
+//! facts were gone.
 
 use std::time::Duration;
 
@@ -10,16 +12,17 @@ use crate::device::Device;
 use crate::fact::{Date, Key};
 use crate::store::{Result, StoreError, View};
 
-/// Where the next part begins, and the date of the last. A device may never stay up for a whole pass.
+/// The file that records where the next part begins, and the date of the last part. A device may never stay up for a
+/// whole pass.
 const NOTE: &str = "scrubbed";
-/// Not at the start, when a meeting is most likely.
+/// The first part is not read right after the start, when a meeting is most likely.
 const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
-/// For a device that has read no part for a day, and so may never stay up for long.
+/// The delay on a device that has read no part for a day, and so may never stay up for long.
 const FIRST_IF_OVERDUE: Duration = Duration::from_secs(10);
 const OVERDUE_SECONDS: Date = 24 * 60 * 60;
 const EVERY: Duration = Duration::from_secs(60 * 60);
-/// One start in so many does not believe that the last part was recent. The clock may stand still or keep jumping
-/// back, and a device that never stays up for an hour would then read no part at all.
+/// One start in this many ignores a recent date of the last part. The clock may stand still or keep jumping back, and a
+/// device that never stays up for an hour would then read no part at all.
 const STARTS_PER_DOUBT: u64 = 16;
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 const PARTS: u64 = 24;
@@ -29,13 +32,13 @@ pub(in crate::device) struct Scrubbing(Mutex<Plan>);
 
 #[derive(Clone, Copy)]
 struct Plan {
-    /// An uptime.
+    /// The uptime at which the next part is due.
     due_at: Duration,
     /// The uptime from which the sectors of a failed read may be probed again.
     probe_at: Duration,
-    /// It goes before the note, which a full disk may not take.
+    /// Where the next part begins. This takes precedence over the file, which a full disk may not have taken.
     cursor: Option<u64>,
-    /// The uptime of the start, until the note has been asked whether a part is overdue.
+    /// The uptime of the start. It is cleared once the file has been read to see whether a part is overdue.
     started_at: Option<Duration>,
 }
 
@@ -49,10 +52,10 @@ impl Scrubbing {
 }
 
 impl Device {
-    /// Nothing announces that a check of the store, the second copy or the home has come due. So ask
+    /// Nothing announces that a check of the store, the second copy or the write-ahead log has come due. So ask
     /// [`Device::needs_maintenance`] again after this long, even if nothing changes. It is an hour at most.
     pub fn next_check_in(&self) -> Duration {
-        /// One that is due already may have to wait for a repair, and the caller must not spin meanwhile.
+        /// A check that is due already may have to wait for a repair, and the caller must not spin meanwhile.
         const SOONEST: Duration = Duration::from_secs(10);
         if self.check_process().is_err() {
             return EVERY;
@@ -61,7 +64,7 @@ impl Device {
             return PROBE_EVERY;
         }
         let (now, scrub_at) = (self.clock().uptime(), self.scrub_plan().due_at);
-        // A copy that is overdue has failed, and is tried again on another timer.
+        // If the check of the second copy is overdue, it has failed, and another timer retries it.
         let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
         let first = copy_at.into_iter().chain(self.0.ledger.home.check_at()).fold(scrub_at, Duration::min);
         first.saturating_sub(now).clamp(SOONEST, EVERY)
@@ -73,7 +76,7 @@ impl Device {
             let joined = self.0.identity.chain.last().unwrap_or(self.charter()).date();
             let is_old = |date| self.clock().date().abs_diff(date) >= OVERDUE_SECONDS;
             let last = self.store().read_note::<(u64, Date)>(NOTE).map(|(_, last)| last);
-            // Drawn at each start, so that some short run gets to it.
+            // The number is drawn anew at each start, so that one of a series of short runs reads a part.
             let lot = self.store().random_number();
             if is_old(joined) && last.is_none_or(is_old) {
                 plan.due_at = started_at + FIRST_IF_OVERDUE + Duration::from_secs(lot % 256);
@@ -133,7 +136,7 @@ impl Device {
     }
 }
 
-/// Returns the cursor of the next part. The last part has the index too.
+/// Reads one part, and returns the cursor of the next. The last part includes the index.
 fn read_part(view: &View, cursor: u64) -> Result<u64> {
     let records = view.len().div_ceil(PARTS).max(LEAST_RECORDS) as usize;
     let (_, next) = view.page(view.position_of(cursor)?.unwrap_or(0), records, |_| Ok(false))?;

@@ -1,9 +1,12 @@
 //! Lets a new device answer for admins, devices and its own teams before it has caught up.
 //!
-//! It has forgotten nothing, but has no past to hold against a witness either: a revoked tablet could tell it anything.
-//! So at first only a key above it is a witness, in a meeting that agrees on its teams. If it also agrees on all revoked
-//! admins and devices, and that key's orphans cross, this is its **briefing**. A thief decides how long that takes. It then
-//! knows as much of those as a device that has been away since, and other witnesses count.
+//! A new device has forgotten nothing. But it also knows no revocations by which to judge a witness, so a revoked
+//! tablet could tell it anything. At first, therefore, only a key above the device is a witness, and only in a meeting
+//! that agrees on the device's teams.
+//!
+//! Such a meeting is the device's **briefing** if it also agrees on all revoked admins and devices, and that key's
+//! unattached revocations cross. A thief can make that take long. After the briefing, the device knows as much about
+//! those revocations as a device that has been away since then, and other witnesses count too.
 
 use crate::device::{Device, Error};
 use crate::fact::FactId;
@@ -14,7 +17,8 @@ use crate::store::address::{self, Spans, Tier};
 use crate::trust::Trust;
 
 impl Device {
-    /// Whether it answers before it has caught up. With no briefing, all its `agreements` are with keys above it.
+    /// Whether the device answers before it has caught up. Without a briefing, all its `agreements` are with keys above
+    /// it.
     pub(in crate::device) fn answers_early(
         &self,
         agreements: &Agreements,
@@ -27,8 +31,8 @@ impl Device {
         Ok(age.is_some_and(|age| age < self.0.settings.stale_after) && self.store().is_made_with(&self.key()))
     }
 
-    /// Its briefing, if that still stands. It does not once the device has lost facts or has another team, or if a roster
-    /// has come into force that is older than those which were agreed.
+    /// The device's briefing, if that is still valid. A briefing lapses once the device has lost facts or has another
+    /// team, or if a roster has come into force that is older than those which were agreed.
     fn briefing(&self, trust: &Trust) -> Result<Option<Briefing>, Error> {
         let Some(briefing) = self.store().briefing().filter(|_| self.store().is_made_with(&self.key()))
         else {
@@ -47,8 +51,8 @@ impl Device {
         Ok(Some(briefing))
     }
 
-    /// For a new device that has not caught up. Takes `agreement` as its briefing if it is one, and cuts it down to what
-    /// the device has been briefed on.
+    /// For a new device that has not caught up. Records `agreement` as the briefing if it qualifies, and narrows the
+    /// agreement to what the device has been briefed on.
     pub(super) fn limit_to_briefed(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
         let basis = trust.basis_of_own_teams(&self.key())?.into_iter();
@@ -62,7 +66,8 @@ impl Device {
         };
 
         let before = self.briefing(trust)?;
-        // A revoked device whose sponsor has fallen has no mark. A briefing that has lapsed has brought those already.
+        // A revoked device whose sponsor is revoked or cut off has no marker, so its revocation must cross as an
+        // unattached one. A briefing that has lapsed has brought those already.
         let has_orphans = agreement.has_orphans || self.store().briefing().is_some();
         let mut briefed = of_members.clone();
         briefed.insert(Tier::RevokedMembers.span());

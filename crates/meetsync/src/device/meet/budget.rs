@@ -56,7 +56,7 @@ struct Account {
     /// Empty unless the peer is admitted.
     subtree: Subtree,
     bytes: usize,
-    /// The largest of these is added to the budget.
+    /// The memory that this meeting adds to the budget. Only the largest extension of all meetings counts.
     extension: usize,
     meeting: Weak<Mutex<Meeting>>,
     wake: Arc<Condvar>,
@@ -66,7 +66,7 @@ struct Account {
 pub(in crate::device) struct BudgetedMeeting {
     budget: Arc<Budget>,
     id: Id,
-    /// Another meeting's thread may cut it, since an idle one would not give its memory back by itself.
+    /// Another meeting's thread may cut this meeting, since an idle meeting would not give its memory back by itself.
     pub meeting: Arc<Mutex<Meeting>>,
 }
 
@@ -89,14 +89,15 @@ pub(super) struct WorkerTurns {
     meeting: Id,
 }
 
-/// A worker's share. It counts no memory: what it holds is allowed for in each turn.
+/// A worker's share of the budget. It counts no memory, since each turn already allows for what a worker holds.
 pub(super) struct WorkerShare<'a>(Option<Turn<'a>>);
 
 impl Budget {
     pub fn new(settings: &Settings, clock: Arc<dyn Clock>, right_of_way: Arc<RightOfWay>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
-        // A commit mostly waits for the disk, so it should keep no core from checking. One more is for a newcomer.
+        // A commit mostly waits for the disk, so it gets a turn beyond the cores that check signatures. One more turn
+        // is for a newcomer.
         let turns = [max_turns, max_turns + 2].map(Turns::new);
         let state = BudgetState { accounts: BTreeMap::new(), last_id: 0, turns };
         Self { opener: Process::current(), max_bytes, clock, right_of_way, state: Mutex::new(state) }
@@ -127,7 +128,7 @@ impl Budget {
         let wake = wake.clone();
         if must_wait(&mut state) {
             let _phase = phase!("lock");
-            // Bulk work may have the turns.
+            // The threads that hold the turns may be doing bulk work, which this thread's claim would hold up.
             without_claim(|| wake.wait_while(&mut state, must_wait));
         }
         is_running(&state)
@@ -180,7 +181,7 @@ impl BudgetedMeeting {
 }
 
 impl WorkerTurns {
-    /// No meeting takes them all.
+    /// The most workers that one meeting may run at once. No meeting takes all the turns.
     pub fn most_at_once(&self) -> usize {
         self.budget.state.lock().turns(Kind::Worker).most() - 1
     }
@@ -247,8 +248,8 @@ impl Share for BudgetedMeeting {
         }
         let is_running = state.accounts.contains_key(&self.id);
         drop(state);
-        // This cannot deadlock: each of them stops at its next step, and waits only for meetings that it cut
-        // before it was cut itself.
+        // This cannot deadlock. Each cut meeting stops at its next step, and waits only for meetings that it cut before
+        // it was cut itself.
         cut.iter().for_each(|meeting| meeting.lock().give_up_memory());
         is_running
     }
@@ -283,7 +284,8 @@ impl BudgetState {
         held > max_bytes && self.accounts.values().all(|account| held - max_bytes > account.extension)
     }
 
-    /// Wakes all of the meeting's threads. The one that serves its link holds the lock that the cutter waits for.
+    /// Cuts a meeting, and wakes all its threads. The thread that serves its link holds the lock for which the cutting
+    /// thread waits.
     fn cut(&mut self, id: Id) -> Option<Account> {
         self.accounts.remove(&id).inspect(|account| _ = account.wake.notify_all())
     }

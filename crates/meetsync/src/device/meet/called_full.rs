@@ -1,10 +1,11 @@
-//! Hands the ledger a witness's word that its own subtree is full, or one below it.
+//! Tells the ledger when a witness has reported that its own subtree is full, or that one below it is.
 
 use crate::device::Device;
 use crate::meeting::Agreement;
 
 impl Device {
-    /// Only a device that holds a part needs that word, and only the witness's latest.
+    /// Only a device that holds just a part of the subtree needs that report, and only the witness's latest report
+    /// counts.
     pub(super) fn note_called_full(&self, agreement: &Agreement) {
         let Agreement { witness, full_at_witness, as_of, .. } = agreement;
         let is_outdated =

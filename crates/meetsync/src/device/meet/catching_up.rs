@@ -1,4 +1,5 @@
-//! When a device has caught up, and which keys still need a second witness. `freshness/second_word.rs` has the rule.
+//! Decides when a device has caught up, and which keys still need an independent witness. `freshness/second_word.rs`
+//! has the rule.
 
 use itertools::Itertools;
 
@@ -11,15 +12,17 @@ use crate::store::Subtree;
 use crate::trust::Trust;
 
 impl Device {
-    /// Takes the operator's word that this store has forgotten no revocation, and makes it a witness again.
+    /// Records the operator's statement that this store has forgotten no revocation, and makes the device a witness
+    /// again.
     ///
-    /// It is for a device that can meet no witness that would do: the founder was moved to another disk, every
-    /// device was copied at once, or two devices are alone. **After a wipe or a restore that word may be false**, and
-    /// the device and its peers then trust the keys that it has forgotten to be revoked.
+    /// It is meant for a device that can meet no suitable witness: the founder was moved to another disk, every device
+    /// was copied at once, or two devices are alone. **After a wipe or a restore that statement may be false**, and the
+    /// device and its peers then trust the keys whose revocations it has forgotten.
     ///
-    /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
-    /// up, and is new, was widened, has noticed a loss or holds only its own chain and revocations, gives
-    /// [`Staleness::NotCaughtUp`]: it would vouch for what it knows that it lacks.
+    /// The declaration lasts until the next boot, or until the next start if the disk cannot name its mount. The call
+    /// fails with [`Staleness::NotCaughtUp`] on a store that has not caught up and that is new, was widened, has
+    /// noticed a loss, or holds only its own chain and revocations. Such a store would vouch for what it knows that it
+    /// lacks.
     pub fn declare_current(&self) -> Result<(), Error> {
         self.check_process()?;
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
@@ -43,16 +46,16 @@ impl Device {
         Ok(())
     }
 
-    /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
-    /// dropped. That ends the refusals where it, or a full subtree, dropped more than could be named.
-    /// Where no confirmed device is left to
-    /// catch up from, it also lets a store that has noticed a loss be [declared current](Self::declare_current).
+    /// Records the operator's statement that this device has again been given every revocation that a full or damaged
+    /// disk dropped. That ends the refusals where the disk, or a full subtree, dropped more revocations than the device
+    /// could name. Where no confirmed device is left to catch up from, it also lets a store that has noticed a loss be
+    /// [declared current](Self::declare_current).
     ///
-    /// It also ends [`Staleness::FactsMissed`], as the word that the device has been given every roster and admin that
-    /// it missed. A device that also refuses for dropped revocations needs a second call for that.
+    /// The call also ends [`Staleness::FactsMissed`], as a statement that the device has been given every roster and
+    /// admin that it missed. A device that also refuses because of dropped revocations needs a second call for that.
     ///
-    /// **If that word is false**, the device and its peers trust the keys whose revocations it still lacks, and allow the
-    /// members whose removals it still lacks.
+    /// **If the statement is false**, the device and its peers trust the keys whose revocations it still lacks, and
+    /// allow the members whose removals it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<(), Error> {
         self.check_process()?;
         // Those refusals have asked the operator for revocations, and not for rosters.
@@ -68,12 +71,13 @@ impl Device {
         Ok(())
     }
 
-    /// Marks the store as caught up. If it may have forgotten a revocation, it doubts every key that has been on
-    /// the chains of all its witnesses so far, since one thief could have been them all. It is confirmed when
-    /// none is left. Its own key and root are exempt, and all its own chain if its second copy is whole.
+    /// Records that the store has caught up. If the store may have forgotten a revocation, every key that has been on
+    /// the chains of all its witnesses so far stays unconfirmed, since one thief could have posed as all of them. The
+    /// store is confirmed when no such key is left. The device's own key and its root are exempt, and so is its whole
+    /// chain if its second copy is intact.
     pub(in crate::device) fn catch_up(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
-        // A witness that has declined a revocation can be the first, but is no second word.
+        // A witness that has declined a revocation can be the first witness, but not an independent one.
         let unvouched = if agreement.is_exhaustive { &[][..] } else { &agreement.only_unvouched };
         if !unvouched.is_empty() && self.store().is_caught_up() {
             return Ok(());
@@ -83,7 +87,7 @@ impl Device {
         if self.store().is_confirmed() {
             return Ok(());
         }
-        // No witness is a second word about a subtree that it has not handed back.
+        // A witness is not an independent witness for a subtree whose facts it has not handed back.
         let witness: Subtree =
             unvouched.iter().chain(&agreement.skipped).chain(agreement.sources()).copied().unique().collect();
         let remembers = self.0.ledger.seals().remembers_revocations();
@@ -104,11 +108,12 @@ impl Device {
         Ok(self.0.ledger.mark_caught_up(trust, Some(doubted).filter(|keys| !keys.is_empty()))?)
     }
 
-    /// Makes a partial device a witness for the heads of all scopes, once it has had those of one that lacks none.
+    /// Makes a partial device a witness for the heads of all scopes, once it has received the heads of a witness that
+    /// lacks none.
     pub(super) fn catch_up_on_heads(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
         let (store, had) = (self.store(), std::mem::take(&mut agreement.heads.had));
         if !store.is_caught_up() {
-            // It has its own rules for whose word counts, and they know no heads.
+            // A store that has not caught up has its own rules for which witnesses count, and those rules ignore heads.
             agreement.heads = Default::default();
         } else if !had.is_empty()
             && store.is_confirmed()
@@ -121,13 +126,15 @@ impl Device {
         Ok(())
     }
 
-    /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses
-    /// have had in common, for the peers that have lost their past. Only what the first repeats counts too, or a fleet
-    /// that starts from one snapshot would repeat its signer for good.
+    /// A fresh key has forgotten nothing, but knows only what it was told. So the device records the keys that all its
+    /// witnesses have had in common, for the benefit of peers that have lost their past. The keys that a witness itself
+    /// only repeats count for the first witness alone. Otherwise a fleet that starts from one snapshot would depend on
+    /// that snapshot's signer for good.
     fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
         let so_far =
             if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.seals().repeats() };
-        // A peer that has lost its past would get its own word back as the second that it waits for.
+        // Otherwise a peer that has lost its past would get its own knowledge back, and take this device for the
+        // independent witness that it waits for.
         let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
         if !so_far.is_empty() && (is_first || has_past) {
             let (mut exempt, roots) = (self.above_suspicion(trust)?, trust.view().roots());
@@ -140,8 +147,9 @@ impl Device {
         Ok(())
     }
 
-    /// Acts on an agreement with a peer that has caught up but is still in doubt, and returns whether it counts for
-    /// this device's answers. Without this, one mass loss could leave a fleet with no way back by meeting.
+    /// Handles an agreement with a peer that has caught up but is not yet confirmed, and returns whether the agreement
+    /// counts for this device's answers. Without this, a fleet in which many devices lost their stores at once might
+    /// never recover by meeting.
     pub(in crate::device) fn take_word_in_doubt(
         &self,
         trust: &Trust,
@@ -150,12 +158,13 @@ impl Device {
     ) -> Result<bool, Error> {
         let ledger = &self.0.ledger;
         if self.store().is_confirmed() {
-            // The last confirmed device has no witness but those that it has caught up. If it has forgotten nothing
-            // itself, they are as good as any other peer with no news.
+            // The only witnesses of the last confirmed device are those that have caught up from it. If it has
+            // forgotten nothing itself, they are as good as any other peer with no news.
             let is_own_word = hearsay.keys.last() == Some(&self.key());
             return Ok(is_own_word && ledger.seals().is_vouched_for());
         }
-        // One second copy may have missed a revocation. With two, it is as if neither device had been wiped.
+        // One second copy may have missed a revocation. If both devices have their second copies, it is as if neither
+        // had been wiped.
         let both_remember = hearsay.past == Past::Revocations && ledger.seals().remembers_revocations();
         if both_remember && agreement.is_exhaustive && self.store().is_caught_up() {
             self.catch_up(trust, agreement)?;
@@ -164,7 +173,7 @@ impl Device {
         Ok(false)
     }
 
-    /// Has a store that was converted from format 12 or 13 wait for a second word on its own chain.
+    /// Makes a store that was converted from format 12 or 13 wait for an independent witness for its own chain.
     pub(in crate::device) fn doubt_earlier_confirmation(&self) -> Result<(), Error> {
         let (seals, given) = (self.0.ledger.seals(), &self.0.identity.chain);
         if !seals.has_earlier_confirmation()? {
@@ -177,7 +186,7 @@ impl Device {
         Ok(seals.doubt_earlier_confirmation(self.store(), chain)?)
     }
 
-    /// Ends the waiting for this mount, once complete meetings have vouched for every key.
+    /// Ends the wait for independent witnesses on this mount, once complete meetings have vouched for every key.
     pub(super) fn note_second_word(&self) {
         let has_every_word = |context: AnswerContext| {
             context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
@@ -187,10 +196,12 @@ impl Device {
         }
     }
 
-    /// The keys that are no suspects: its own chain, or a team that is alone could answer nothing after a boot.
+    /// The keys that need no independent witness. They are the device's own chain, since otherwise a team that is alone
+    /// could answer nothing after a boot.
     ///
-    /// A snapshot or a bundle is one witness's word. So it clears no key on its signer's chain, but the device's own
-    /// and its root. Nor a root's only neighbour, since its thief can leave the other branches out.
+    /// A snapshot or a bundle counts as only one witness. So it clears no key on its signer's chain, except the
+    /// device's own key and its root. Nor does it clear a root's only neighbour, since that key's thief can leave the
+    /// other branches out.
     pub(in crate::device) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
         let (own, signer) = (self.own_chain(trust)?, self.0.ledger.seals().provided_by());
         let own_root = if signer.is_empty() { None } else { self.own_root(trust)? };
@@ -215,8 +226,8 @@ impl Device {
         Ok(keys.into_iter().filter(|key| *key != own).all_equal_value().ok())
     }
 
-    /// The root of the chain that it was opened with, even if that is cut off by now. Otherwise the thief of another
-    /// root could make that root its own, by enrolling this key under an old consent.
+    /// The root of the chain with which the device was opened, even if that chain is cut off by now. Otherwise the
+    /// thief of another root could become this device's root, by enrolling its key under an old consent.
     fn own_root(&self, trust: &Trust) -> Result<Option<Key>, Error> {
         Ok(match self.given_chain().first() {
             Some(top) => Some(top.author()),
@@ -224,9 +235,12 @@ impl Device {
         })
     }
 
-    /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
-    /// this key again in a higher role. A snapshot may have brought a former sponsor's first. So it is the one that was
-    /// given until the snapshot has had a second word, and for good if the first is a subkey's.
+    /// The chain that counts as the device's own: the first that it held, while that is live. The best chain would not
+    /// do, since a former sponsor could choose that one, by enrolling this key again in a higher role.
+    ///
+    /// A snapshot may have brought a former sponsor's chain first. So the chain with which the device was opened counts
+    /// instead, until an independent witness has confirmed the snapshot. It counts for good if the first chain is a
+    /// subkey's.
     pub(super) fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
         let (view, given) = (trust.view(), self.given_chain());
         let is_subkeys =
@@ -244,8 +258,8 @@ impl Device {
     }
 }
 
-/// `keys` down to the last that `witness` has too. A key that comes back under a second sponsor does not clear those
-/// above its first.
+/// The start of `keys`, down to the last key that `witness` has too. A key that comes back under a second sponsor does
+/// not clear the keys above its first sponsor.
 fn shared_part<'a>(keys: &'a [Key], witness: &[Key]) -> &'a [Key] {
     &keys[..keys.iter().rposition(|key| witness.contains(key)).map_or(0, |last| last + 1)]
 }

@@ -1,4 +1,4 @@
-//! For a listener with more callers than places: whom to leave alone, and the memory for them.
+//! Helps a listener that has more callers than places: which meetings not to displace, and how to get memory for them.
 
 use super::session::Session;
 

@@ -28,13 +28,14 @@ const MAX_SPANS: usize = 8;
 /// What a slot has left beside the longest chain.
 const MAX_SPAN_BYTES: usize = 640;
 
-/// What a meeting has shown a peer to hold: the `marks` that were in the log up to `log_end`, and what it `brought`.
+/// What a meeting has shown a peer to hold: the revocation markers in these spans that were in the log up to `log_end`,
+/// and what the peer `brought`.
 #[derive(Serialize, Deserialize)]
 struct Proof {
     peer: Subtree,
     marks: Vec<Span>,
     log_end: Position,
-    /// That of [`Self::end`]. It shows whether the log is still the same.
+    /// The cursor at [`Self::end`]. It shows whether the log is still the same.
     cursor: u64,
     date: Date,
     /// The parts of the log that the peer filled. It comes last, where the slot of an earlier release has zeros.
@@ -48,7 +49,7 @@ struct Proof {
 }
 
 impl Proof {
-    /// How much of the log it speaks of.
+    /// How far into the log the proof reaches.
     fn end(&self) -> Position {
         self.brought.iter().map(|part| part.end).fold(self.log_end, Position::max)
     }
@@ -193,7 +194,7 @@ impl Device {
         if grant.role == Role::Subkey || !trust.is_live(&grant.chain)? {
             return Ok(None);
         }
-        // The key has no mark until both facts are held.
+        // The key has no marker until both facts are held.
         let marked_at = view.get(&grant.id)?.map_or(0, |enrollment| enrollment.at).max(revocation.at);
         let mark = Tier::of_mark(grant.role).slot(&grant.chain, grant.role, key);
         let (mut reach, mut peers) = (self.0.reach.lock(), Vec::new());

@@ -37,7 +37,7 @@ pub(super) const MARKER: [u8; 2] = [0, 0];
 const SIGNED_BYTES: usize = 32 + 32 + 64;
 const REQUEST_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
 pub(super) const ANSWER_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
-/// The most that a listener buffers of a meeting that it cannot decrypt yet.
+/// The most bytes that a listener buffers of a meeting that it cannot decrypt yet.
 const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 
 const NOT_GIVEN: &str = "this device does not have the members' secret yet, and the peer did not give it: the peer \
@@ -111,8 +111,8 @@ impl SecretRequester {
         Ok(Self { next_request, is_request_used: AtomicBool::new(false), stand_in })
     }
 
-    /// The request for a link. Until maintenance has replaced it, other links get the same: without one they could not
-    /// even swap revocations.
+    /// The request for a new link. Until maintenance has replaced it, other links get the same request, since without
+    /// one they could not even swap revocations.
     fn take_request(&self, device: &Device) -> Arc<Request> {
         let request = self.next_request.lock().clone();
         self.is_request_used.store(true, Ordering::Release);
@@ -176,10 +176,11 @@ enum PreludeStage {
     AwaitingAnswer,
     /// It has sent its token, and skips the peer's frames up to a marker.
     AwaitingRestart,
-    /// It lacks the secret too, and has given a stand-in or asked back. It goes on alike in both cases, and is silent
-    /// until the dialer has shown that it could read that. So a recorded request does not show whom it knows.
+    /// The listener lacks the secret too, and has given a stand-in or asked back. It behaves alike in both cases, and
+    /// is silent until the dialer has shown that it could read what was sent. So a recorded request does not reveal
+    /// whom the listener knows.
     AwaitingDialer,
-    /// It was asked back, and has answered.
+    /// The dialer was asked back, and has answered.
     AwaitingToken,
     TurnedAway,
     Over,
@@ -242,12 +243,12 @@ impl Prelude {
             PreludeStage::Listening { lacks_secret } if *self.received.first_chunk()? == MARKER => {
                 let request = self.take_after_marker(0, REQUEST_BYTES)?;
                 self.answer(device, &request);
-                // With the secret it goes on either way, so that an outsider cannot tell whom it trusts.
+                // A listener that has the secret goes on either way, so that an outsider cannot tell whom it trusts.
                 if !lacks_secret {
                     PreludeStage::Over
                 } else if asker_in(device, &request).is_some() {
                     if self.secret.is_none() && is_enrolled(device) {
-                        // That shows no more than the request which any dialer gets from it.
+                        // Asking back reveals no more than the request that any dialer gets from this device.
                         self.ask_for_secret(device);
                     }
                     self.awaited_token = None;
@@ -316,7 +317,7 @@ impl Prelude {
 
     fn answer(&mut self, device: &Device, request: &[u8]) {
         let Ok(seed) = device.seed() else { return };
-        // Nobody can guess this one. Waiting for it hides from an outsider which answer was given.
+        // Nobody can guess this token. Waiting for it hides from an outsider which answer was given.
         self.awaited_token = Some(blake3::derive_key("meetsync 3 no token", &seed).into());
         let asker = asker_in(device, request).filter(|(key, _)| is_known_member(device, key) == Some(true));
         let given = asker.and_then(|(key, reply_to)| {
@@ -413,7 +414,7 @@ fn after_marker(bytes: Vec<u8>) -> Vec<u8> {
     [&MARKER[..], &bytes].concat()
 }
 
-/// It depends on the sealed `answer`, so a recording of it is of no use.
+/// The token depends on the sealed `answer`, so a recorded token is of no use.
 fn token(secret: &MembersSecret, answer: &[u8]) -> blake3::Hash {
     blake3::keyed_hash(&secret.derive("meetsync 3 parting token"), answer)
 }
@@ -470,7 +471,7 @@ fn signer_of(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [
     claim.holds().then_some((claim.key, *payload))
 }
 
-/// A device that has yet to get its enrollment says no yes, and its first meeting is to bring it the real secret.
+/// A device that has yet to get its enrollment gives no yes, and its first meeting should bring it the real secret.
 fn is_enrolled(device: &Device) -> bool {
     is_known_member(device, &device.key()) == Some(true)
 }

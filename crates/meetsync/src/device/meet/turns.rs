@@ -15,7 +15,7 @@ pub(super) type Holder = (u64, u64);
 
 pub(super) struct Turns {
     most: usize,
-    /// Each with whom to charge and since when. A turn that nobody else wanted is not charged.
+    /// The turns that are held, each with whom to charge and since when. A turn that nobody else wanted is not charged.
     held: HashMap<Holder, Option<(Flow, Duration)>>,
     queue: FairQueue<Request>,
     /// Those in the queue that still wait.
@@ -77,7 +77,7 @@ impl Turns {
         self.pass_on(holder, now);
     }
 
-    /// `holder` has or wants a turn no longer.
+    /// Records that `holder` no longer has or wants a turn.
     pub fn leave(&mut self, holder: Holder, now: Duration) {
         self.waiting.remove(&holder);
         self.pass_on(holder, now);

@@ -47,7 +47,8 @@ impl Worker {
         has_worked
     }
 
-    /// The session's next call may be far off, and no old agreement may answer until then.
+    /// Reports at once that input was dropped unread. The session's next call may be far off, and no old agreement may
+    /// support an answer until then.
     fn note_dropped_unread(&self) {
         if self.pipeline.take_dropped_unread() {
             self.device.note_dropped_unread();
@@ -72,7 +73,8 @@ impl Worker {
             self.pipeline.await_job()
         };
         while await_job() {
-            // An announcement is a few signatures, once. If it waited for a turn, only so many could share a sync.
+            // An announcement costs only a few signatures, once. If it waited for a turn, only as many announcements as
+            // there are turns could share a sync.
             if !self.turns.is_admitted() && self.work_on(Job::CommitPushed) {
                 on_result();
             } else if let Some(turn) = self.turns.take() {

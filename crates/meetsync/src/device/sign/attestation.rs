@@ -1,5 +1,5 @@
-//! An attestation: a device's signed statement that it had caught up, and that a snapshot or a bundle holds
-//! all that it had accepted. It also names the keys whose word that device only repeats.
+//! An attestation: a device's signed statement that it had caught up, and that a snapshot or a bundle holds all the
+//! facts that it had accepted. The attestation also names the keys from which alone that device has its knowledge.
 
 use crate::device::Error;
 use crate::fact::signature::Claim;
@@ -11,10 +11,11 @@ use crate::store::sums::{Digest, Sum};
 use crate::store::{self, Snapshot, Subtree, View, address};
 use crate::trust::Trust;
 
-/// Without it anyone could leave a revocation out of a snapshot or a bundle, and pass the rest off as caught up.
+/// Without an attestation, anyone could leave a revocation out of a snapshot or a bundle, and pass the rest off as
+/// complete.
 #[derive(Clone, Debug)]
 pub struct Attestation {
-    /// Who it says signed it.
+    /// The key that is said to have signed it.
     pub signer: Key,
     signature: Signature,
     /// The keys whose thief could be the source of all that the signer knew, as in its [`Hearsay`].
@@ -22,7 +23,7 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    /// The one in a snapshot, not yet verified.
+    /// The attestation in a snapshot, not yet verified.
     pub fn of(snapshot: &Snapshot) -> Result<Option<Self>, Error> {
         Ok(snapshot.attestation()?.and_then(|bytes| Self::from_bytes(&bytes)))
     }

@@ -15,11 +15,13 @@ use crate::trust::{Grant, Trust};
 /// A key store may ask a person each time, so a failure is not tried again at every change.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(600);
 
-/// Held while signing, so that two calls make one bulletin. It has the uptime before which none is tried.
+/// The lock is held while signing, so that two calls make one bulletin. It guards the uptime before which no bulletin
+/// is tried.
 #[derive(Default)]
 pub(in crate::device) struct Turn(Mutex<(Duration, ListedSuspects)>);
 
-/// Those in the last bulletin under each chain, unless that one came early. So a period has one early bulletin at most.
+/// The unconfirmed keys that the last bulletin under each chain had to list, unless that bulletin came early. So a
+/// period has at most one early bulletin.
 type ListedSuspects = HashMap<Subtree, Vec<Key>>;
 
 impl Device {
@@ -50,7 +52,7 @@ impl Device {
     }
 
     fn sign_due_bulletins(&self, every: Duration, listed: &mut ListedSuspects) -> Result<Vec<Fact>, Error> {
-        // In this order, so that the verdicts have all that those meetings brought.
+        // Read in this order, so that the verdicts include all that those meetings brought.
         let (agreements, is_witness) = (self.0.agreements.lock().clone(), self.store().is_confirmed());
         let context = self.answer_context()?;
         let date = context.date_of_news(|meeting| agreements.is_concluded(meeting))?;
@@ -96,7 +98,7 @@ impl Device {
     }
 }
 
-/// Whether no suspect is left to list under `chain`, and one that is `listed` would now get a date.
+/// Whether no unconfirmed key is left to list under `chain`, and a key that is `listed` would now be cleared.
 fn are_cleared(context: &AnswerContext, chain: &Subtree, listed: &ListedSuspects) -> Result<bool, Error> {
     for key in listed.get(chain).into_iter().flatten() {
         if context.trust.looks_trusted(key)? {

@@ -44,8 +44,9 @@ pub enum ConsentRefusal {
 }
 
 impl Standing {
-    /// Guardians are for good. A revoked one's vote is its thief's, and a rescue erases a cut-off one. They may be
-    /// unknown, since a team is named before it joins.
+    /// Refuses a guardian that is revoked or cut off, since guardians can never be changed. A revoked guardian's vote
+    /// is its thief's, and a rescue erases a cut-off guardian's key. A guardian may be unknown, since a team is named
+    /// before it joins.
     #[doc(hidden)]
     pub fn check_may_guard(self, guardian: Key) -> Result<(), Error> {
         match self {
@@ -71,7 +72,8 @@ impl Device {
             .map_or(Ok(()), |key| Err(CallerError::FallenGuardian(key).into()))
     }
 
-    /// Those of `keys` that may not become guardians. A move erases the key too.
+    /// Those of `keys` that may not become guardians. That includes a key whose device has moved to a new key, since a
+    /// move erases the old secret.
     pub(in crate::device) fn fallen_guardians(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
         let mut fallen = self.given_up(keys)?;
         for key in keys {
@@ -84,11 +86,12 @@ impl Device {
         Ok(fallen)
     }
 
-    /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below
-    /// this key. A privileged request. None of `guardians` may have fallen, unless the key has just these already.
+    /// Agrees to a second sponsor: the admin who signed `invitation`, who must be trusted here and not be below this
+    /// key. A privileged request. None of `guardians` may be revoked, cut off or replaced, unless the key already has
+    /// exactly these guardians.
     ///
-    /// `ask_owner` is called last, if all else is in order. It must tell a person that the sponsor, those above it
-    /// and `guardians` will be able to revoke this key for good, and return that person's answer. All is then
+    /// `ask_owner` is called last, if all else is in order. It must tell a person that the sponsor, those above it and
+    /// `guardians` will be able to revoke this key for good, and return that person's answer. Everything is then
     /// checked again.
     pub fn consent(
         &self,

@@ -67,8 +67,8 @@ impl Device {
         }
     }
 
-    /// The same plan, by an enrollment that names `guardian`, if there is one. A key can have other guardians under each
-    /// sponsor, and an answer counts only with those of its signer's fellows.
+    /// The same plan, for an enrollment that names `guardian`, if there is one. A key can have different guardians
+    /// under each sponsor, and a cosignature counts only together with those of guardians in the same set.
     pub fn plan_for_guardian(&self, plan: RevocationPlan, guardian: &Key) -> Result<RevocationPlan, Error> {
         if plan.guardians.keys.contains(guardian) {
             return Ok(plan);

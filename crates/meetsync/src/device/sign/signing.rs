@@ -180,7 +180,8 @@ impl Device {
         Ok(revocation)
     }
 
-    /// Call it once this device has revoked `keys`. None of it may make that look like a failure.
+    /// Call this once the device has revoked `keys`. Errors here are not returned, since they must not make the
+    /// revocation look like a failure.
     pub(in crate::device) fn follow_up_revocations(&self, keys: &[Key]) {
         if let Err(error) = self.note_revoked_here(keys) {
             tracing::debug!(%error, "could not note which later keys of the revoked one were known");
@@ -203,7 +204,7 @@ impl Device {
         Ok(notice.into_iter().chain([revocation]).collect())
     }
 
-    /// The enrollments from a root down to `key`, by its best way: what a new device needs besides the charter.
+    /// The best chain of enrollments from a root down to `key`. A new device needs that besides the charter.
     pub fn chain(&self, key: &Key) -> Result<Vec<Fact>, Error> {
         let trust = self.trust()?;
         let grant = trust.best_grant(key)?.ok_or(CallerError::UnknownKey(*key))?;
@@ -225,7 +226,8 @@ impl Device {
         Ok((self.sign(via.id, Body::Enrollment(Enrollment { label, allowance_mb, ..enrollment }))?, under))
     }
 
-    /// The enrollment to sign under. Its chain must be agreed on, and for a roster, the team's highest version.
+    /// The enrollment under which to sign. The device must have a fresh agreement on its chain and, for a roster, on
+    /// the team's highest version.
     pub(in crate::device) fn grant_to_sign(
         &self,
         when_stale: WhenStale,
@@ -291,7 +293,8 @@ impl Device {
         let (trust, key) = (self.trust()?, plan.key);
         let charter = self.charter().as_charter().ok_or(CallerError::BadCharter)?;
         let planned = trust.grant(&plan.enrollment, &key)?.ok_or(CallerError::UnknownKey(key))?;
-        // A cosignature names no enrollment, so the true guardians can revoke even if the plan fell on a thief's decoy.
+        // A cosignature names no enrollment, so the true guardians can revoke even if the plan chose a thief's decoy
+        // enrollment.
         let signers: Vec<Key> = cosignatures.iter().map(|cosignature| cosignature.signer).collect();
         let suffices = |grant: &Grant| {
             cosignatures_needed(grant, &self.key()).is_some_and(|needed| {
@@ -319,7 +322,8 @@ impl Device {
         Ok((revocation, notice))
     }
 
-    /// Now, or a second after this device's last one: only their dates tell a carrier which of them is the latest.
+    /// The present time, or one second after this device's last revocation. Only the dates tell a carrier which
+    /// revocation is the latest.
     fn date_of_next_revocation(&self, trust: &Trust) -> Date {
         // Neither a failed read nor a flood of others' revocations may hold up this one.
         const MOST_READ: usize = 256;
@@ -341,7 +345,8 @@ impl Device {
         let grants = trust.grants(&self.key()).unwrap_or_default();
         let dates =
             grants.iter().unique_by(|grant| &grant.chain).filter_map(in_last_notice).chain(among_latest);
-        // A script can sign thousands in a row. One that is further ahead was signed by a wrong clock.
+        // A script can sign thousands of revocations in a row. A date that is further ahead than this came from a wrong
+        // clock.
         let soon = now..now.saturating_add(3600);
         dates.filter(|date| soon.contains(date)).max().map_or(now, |last| last + 1)
     }

@@ -15,7 +15,7 @@ use crate::history::earlier_keys::WordIndex;
 use crate::history::{Findings, Holdings};
 use crate::trust::Trust;
 
-/// One commit takes about as long for all of these as for one, and a power cut loses no more work than this.
+/// One commit takes about as long for this many keys as for one, and a power cut loses no more work than this.
 const KEYS_PER_COMMIT: usize = 64;
 
 /// Why a key needs a revocation of its own, or one from another device.
@@ -83,7 +83,8 @@ pub struct BatchPlan {
 }
 
 impl Device {
-    /// Sorts `keys` for [`Device::revoke_all`], and finds the other keys of their devices. It signs nothing, and works when stale.
+    /// Sorts `keys` for [`Device::revoke_all`], and finds the other keys of their devices. It signs nothing, and works
+    /// when stale.
     pub fn plan_revocations(&self, keys: &[Key]) -> Result<BatchPlan, Error> {
         let (held, trust) = (Holdings::of(self.store()), self.trust()?);
         let (mut plan, mut devices) =

@@ -67,9 +67,10 @@ impl Device {
         self.unrevoked_earlier_keys(key)
     }
 
-    /// Tells the admins of a trusted earlier key that `last`, the request of this device's key, names, unless a live fact
-    /// does so already. Its sponsor may have got the request without those keys, or have fallen. Call it after the store
-    /// has changed. It says whether it has signed.
+    /// Tells the admins about a trusted earlier key that `last` names, unless a live fact does so already. `last` is
+    /// the request of this device's key. The device's sponsor may have got that request without the earlier keys, or
+    /// may since be revoked or cut off. Call this after the store has changed. It returns whether it has signed
+    /// anything.
     pub fn pass_on_earlier_keys(&self, last: &WholeRequest) -> Result<bool, Error> {
         let (trust, own) = (self.trust()?, self.key());
         let Some(word) =
@@ -86,7 +87,7 @@ impl Device {
             return Ok(false);
         }
         for grant in &grants {
-            // Only its first word counts, so a second would be for nothing.
+            // Only a signer's first key history counts, so a second would have no effect.
             for at in Word::positions(trust.view(), &grant.subtree())? {
                 if new_key_in(trust.view().read(at)?.fact.body()) == Some(own) {
                     return Ok(false);
@@ -115,8 +116,9 @@ impl Device {
         Ok(())
     }
 
-    /// Signs again what the device with the `revoked` key, below this one, has said of its own earlier keys, unless a live
-    /// fact says so already. The revocation has cut off the original, which therefore no longer travels.
+    /// Signs again the key history that the device with the `revoked` key, below this one, has signed about itself,
+    /// unless a live fact already says the same. The revocation has cut off the original, which is therefore no longer
+    /// passed on.
     pub(in crate::device) fn repeat_word_of(&self, revoked: Key) -> Result<(), Error> {
         let trust = self.trust()?;
         for grant in trust.grants(&revoked)?.iter().unique_by(|grant| &grant.chain) {
@@ -137,8 +139,9 @@ impl Device {
         Ok(())
     }
 
-    /// Tells a compaction whether a cut-off `fact` is a revoked device's word on an earlier key that is still trusted. It may
-    /// be the only sign of that key. Each revoked key of a live sponsor has at most one.
+    /// Tells a compaction whether a cut-off `fact` is a revoked device's key history that names a key which is still
+    /// trusted. That fact may be the only sign of the earlier key. Each revoked key of a live sponsor has at most one
+    /// such fact.
     pub(in crate::device) fn names_own_earlier_key(&self, fact: &Fact) -> bool {
         let is_needed = |word: Word| -> Result<bool, Error> {
             let trust = self.trust()?;
@@ -181,7 +184,7 @@ fn names_a_trusted_key(trust: &Trust, word: &Word, others: &[Subtree]) -> Result
     Ok(false)
 }
 
-/// Whether `signer` has a word on the same keys, or more words than are read.
+/// Whether `signer` has signed a history of the same keys, or more histories than are read.
 fn may_have_said(trust: &Trust, signer: &Subtree, word: &Word) -> Result<bool, Error> {
     let keys = |word: &Word| (word.new_key(), word.steps().iter().map(|step| step.proof.old).collect_vec());
     let positions = Word::positions(trust.view(), signer)?;
@@ -193,7 +196,8 @@ fn may_have_said(trust: &Trust, signer: &Subtree, word: &Word) -> Result<bool, E
     Ok(positions.len() >= MAX_READ_EACH)
 }
 
-/// The first word on its own earlier keys by the last key of `revoked`, among the few that a search still reads.
+/// The first key history that the last key of `revoked` has signed about itself, among the few that a search still
+/// reads.
 fn word_on_itself(trust: &Trust, revoked: &Subtree) -> Result<Option<Fact>, Error> {
     for at in Word::some_positions(trust.view(), revoked, MAX_READ_REVOKED)? {
         let fact = trust.view().read(at)?.fact;
@@ -204,12 +208,12 @@ fn word_on_itself(trust: &Trust, revoked: &Subtree) -> Result<Option<Fact>, Erro
     Ok(None)
 }
 
-/// The new key of which `body` speaks, if it is a sponsor's word on earlier keys.
+/// The new key that `body` is about, if `body` is a key history.
 pub(super) fn new_key_in(body: &Body) -> Option<Key> {
     Word::read(body).map(|word| word.new_key())
 }
 
-/// Whether all its signatures are good, as in every honest sponsor's word.
+/// Whether all the signatures in a key history are good, as they always are with an honest sponsor.
 pub(super) fn is_true(trust: &Trust, word: &Fact) -> bool {
     Word::read(word.body()).is_none_or(|word| word.proved(trust.view().network()).len() == word.steps().len())
 }

@@ -1,7 +1,8 @@
-//! The keys that a device took after a given one. A device that is stolen just after it has moved is still known by its
-//! old key, and revoking that leaves the new one trusted.
+//! The keys that a device took after a given one. A device that is stolen just after it has moved to a new key is still
+//! known by its old key, and revoking that leaves the new key trusted.
 //!
-//! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every sponsor has said.
+//! No index leads from the old key to the [key history](super::earlier_keys), so this module reads the histories that
+//! every sponsor has signed.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::rc::Rc;
@@ -24,7 +25,8 @@ use crate::trust::{Grant, Trust};
 /// each device, notice and move.
 const MAX_READ: usize = 131_072;
 const MAX_VERIFIED: usize = 256;
-/// Of those, the false signatures in one key's words. Any stolen tablet can sign such words, about anyone's key.
+/// The most false signatures that are checked in one signer's key histories. Any stolen tablet can sign such histories,
+/// about anyone's key.
 const MAX_FALSE_EACH: usize = 8;
 
 /// The keys that a device is said to have taken after another.
@@ -43,7 +45,7 @@ pub struct LaterKeys {
 }
 
 impl LaterKeys {
-    /// `has_read_all` says whether the search has read all words that can still travel.
+    /// `has_read_all` says whether the search has read all the key histories that are still passed on.
     fn new(trust: &Trust, keys: Vec<Key>, has_read_all: bool) -> Result<Self, Error> {
         // A device can move to any scope, and no device knows that it had all that a revoked admin signed.
         let lacks_only_cut_off = has_read_all && trust.view().has_revoked_admin()?;
@@ -89,7 +91,8 @@ impl Device {
         self.unrevoked_keys_after([key].into_iter().chain(earlier).collect(), others.is_ok())
     }
 
-    /// As [`Self::later_keys`], in one search. `known` has keys and their earlier keys, and `is_all` says that it lacks none of those.
+    /// As [`Self::later_keys`], in one search. `known` has keys and their earlier keys, and `is_all` says that it lacks
+    /// none of those.
     pub(super) fn unrevoked_keys_after(&self, known: Vec<Key>, is_all: bool) -> Result<LaterKeys, Error> {
         let all = self.keys_after(known)?;
         let (trust, mut keys) = (self.trust()?, Vec::new());
@@ -153,7 +156,7 @@ impl Device {
                 continue;
             }
             let mut keys = revoked.with_those_known_after(old);
-            // A fallen thief's decoys lead nowhere, and must not use up the checks.
+            // A revoked thief's decoys lead nowhere, and must not use up the checks.
             let matters = |new: &Key| Ok(said.contains_key(new) || trust.looks_trusted(new)?);
             for (new, used_as) in verifier.follow(self.network(), said, &mut keys, matters)? {
                 let words = keys.iter().filter_map(|key| said.get(key)).flatten();
@@ -175,7 +178,7 @@ impl Device {
         Ok(moves)
     }
 
-    /// The later keys of each of `keys`, revoked or not, by the words that [`Self::replaced_keys`] reads.
+    /// The later keys of each of `keys`, revoked or not, by the key histories that [`Self::replaced_keys`] reads.
     pub(super) fn moves_known(&self, keys: &[Key]) -> Result<Vec<Vec<Key>>, Error> {
         let said = self.said_in_reach()?;
         let after = |key: &Key| {
@@ -259,7 +262,8 @@ impl Verifier {
     }
 }
 
-/// Whether `signer` is the word's new key or its sponsor. Once that key is revoked, whoever is above it may have repeated its word.
+/// Whether `signer` is the new key of the history, or that key's sponsor. Once the new key is revoked, any key above it
+/// may have repeated its history.
 fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error> {
     let is_revoked = trust.is_revoked(&word.new_key())?;
     Ok(trust.grants(&word.new_key())?.iter().any(|new| {
@@ -267,7 +271,7 @@ fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error
     }))
 }
 
-/// By the old key: who has said so, and what. They are not verified.
+/// The key histories by old key, each with its signer. They are not verified.
 type Said = HashMap<Key, Vec<(Key, Rc<Word>)>>;
 
 /// What is left to read of a sponsor's facts, and below that sponsor.
@@ -277,21 +281,22 @@ enum Unread {
         at: Position,
     },
     Facts(Vec<Position>),
-    /// Of such a one, only the first word on its own earlier keys counts.
+    /// Of such a member, only the first history of its own keys counts.
     Member(Subtree),
     OwnWord {
         positions: std::vec::IntoIter<Position>,
         may_be_more: bool,
     },
-    /// They take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
+    /// These take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
     InTurn(VecDeque<Unread>),
 }
 
-/// Whose words are read. Devices outnumber admins, and few have said anything.
+/// Whose key histories are read. Devices outnumber admins, and few of them have signed any.
 #[derive(Clone, Copy)]
 enum Reach<'a> {
     Everyone,
-    /// Leaves out other devices' words on subkeys. Only an admin has members below it, so a device reads just its own.
+    /// Leaves out other devices' histories of subkeys. Only an admin has members below it, so a device reads just its
+    /// own.
     AdminsAnd(&'a Grant),
 }
 
@@ -325,12 +330,13 @@ impl<'a> Search<'a> {
         Ok(Self { others: Err(Gap::TooMuchToRead), ..search })
     }
 
-    /// Cut-off sponsors count too, since their word may not have been copied. So do devices, which enroll subkeys.
+    /// Cut-off sponsors count too, since their key histories may not have been copied. So do devices, which enroll
+    /// subkeys.
     fn open(&mut self, sponsor: Subtree) -> Result<Unread, Error> {
         let mut parts = VecDeque::new();
         if self.opened.insert(sponsor.clone()) {
             let facts = Word::positions(self.view, &sponsor)?;
-            // Few devices have said anything, so most teams need not be gone through.
+            // Few devices have signed a key history, so most teams can be skipped.
             let speakers = self.view.children_with_kinds(&sponsor, MAX_READ_EACH)?;
             let is_worth_it = !speakers.is_empty();
             let enrolled = |role, most| match is_worth_it {
@@ -350,7 +356,7 @@ impl<'a> Search<'a> {
             parts.push_back(Unread::Facts(facts.into_iter().rev().collect()));
             let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };
             parts.extend(admins.into_iter().sorted().map(unread));
-            // All of them get one turn, lest they crowd out the admins.
+            // All the devices share one turn, so that they do not crowd out the admins.
             parts.push_back(Unread::InTurn(match self.reach {
                 Reach::Everyone => devices.into_iter().sorted().map(unread).collect(),
                 Reach::AdminsAnd(_) => {

@@ -161,7 +161,7 @@ impl Device {
             if let Some((via, word)) = enrollment.via().zip(whole.and_then(WholeRequest::word)) {
                 facts.push(self.sign(via, word.into_body(&self.trust()?)?)?);
             }
-            // After the word, since a disk that fills up may take only the first.
+            // The enrollment goes after the key history, since a disk that fills up may take only the first of the two.
             facts.push(enrollment);
             under.push(grant);
             revocations.extend(whole.into_iter().flat_map(WholeRequest::subkey_revocations));
@@ -229,7 +229,7 @@ fn check_scope_is_no_wider(trust: &Trust, whole: &WholeRequest, scope: &Scope) -
 /// The old key, whether the new one has signed for it, and the keys from the latest back to it.
 fn last_known_as(trust: &Trust, whole: &WholeRequest) -> Result<(Option<Key>, bool, Vec<Key>), Error> {
     let steps = whole.chained_steps();
-    // A second sponsor only passes the trail on: the key takes no other's place.
+    // A second sponsor only passes the trail on: the key replaces no other key.
     if steps.is_empty() || (whole.keeps_key && whole.request.rescue.is_none()) {
         let claimed = whole.request.rescue.map(|proof| proof.old);
         return Ok((claimed, false, Vec::from_iter(claimed)));

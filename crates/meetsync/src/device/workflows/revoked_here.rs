@@ -1,7 +1,8 @@
-//! What this device knew of a key's device when it revoked that key. Whoever tidies an old key away knows of the new one,
-//! and whoever revokes a stolen device may not. The facts do not show which, nor that a revoked key was revoked again.
+//! Records what this device knew of a key's device when it revoked that key. An admin who revokes an old key to tidy up
+//! knows of the new key, but an admin who revokes a stolen device may not. The facts do not show which case it was, nor
+//! that a revoked key was revoked again.
 //!
-//! No answer rests on it. Without an entry, this device's own revocation counts as signed with no move known.
+//! No answer rests on this record. Without an entry, this device's own revocation counts as signed with no move known.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +13,8 @@ use crate::fact::{Date, Key};
 use crate::store::{View, files};
 
 const FILE: &str = "revoked-here";
-/// For how long after a revocation its signer is told of a move that it had missed. The new key may be in honest hands,
-/// and nothing else would then end that.
+/// For how long after a revocation its signer is warned of a move that it had missed. The new key may be in honest
+/// hands, and nothing else would then end the warning.
 const SECONDS_TOLD: u32 = 30 * 24 * 3600;
 
 #[derive(Serialize, Deserialize)]

@@ -136,7 +136,8 @@ impl Device {
             (confirmed, repeated) = confirmed
                 .into_iter()
                 .partition(|key| old.binary_search(key).is_ok() != roster.lists(key) || is_flagged(key));
-            // Such a member keeps his own place, so that he is missed even if the edit that added him falls.
+            // Such a member is recorded as keeping his own place, so that his absence is flagged even if the edit that
+            // added him is cut off.
             let kept = repeated.into_iter().filter(|key| roster.lists(key));
             edit.changes.extend(kept.map(|key| (*key, Change::Replaces(*key))));
         }
@@ -146,7 +147,8 @@ impl Device {
             // Also for a confirmed key. Its earlier one would otherwise count as dropped, and so would the device.
             let earlier = if dropped.is_empty() { Vec::new() } else { self.earlier_keys(*key)? };
             if earlier.iter().any(|one| dropped.contains(&one.key)) {
-                // A key that an edit has added answers for none before it, and so neither does the one that replaces it.
+                // A key that an edit has added does not inherit the edits that name its earlier keys, and so neither
+                // does the key that replaces it.
                 let mut overruled = BTreeSet::new();
                 for one in &earlier {
                     if trust.was_added(team, &one.key)? {
@@ -192,11 +194,12 @@ impl Device {
         Ok(highest.checked_add(1).ok_or(CallerError::NoNextVersion)?)
     }
 
-    /// No higher version of another key's is followed or copied unasked. A thief could otherwise have this device
-    /// sign one so near the last that the team runs out, long after the thief is revoked.
+    /// The highest version of another key's roster that this device follows or copies unasked. A thief could otherwise
+    /// make the device sign a version so near the last that the team runs out of versions, long after the thief is
+    /// revoked.
     ///
-    /// It grows with the date, since a thief would sign just below any fixed bound, and leave the team's own admins
-    /// above it for good. Whatever the clock says, a quarter of all versions remain.
+    /// The bound grows with the date, since a thief would sign just below any fixed bound, and leave the team's own
+    /// admins above it for good. Whatever the clock says, a quarter of all versions remain.
     #[doc(hidden)]
     pub fn highest_to_follow(&self) -> u64 {
         (1 << 63) + (u64::from(self.0.platform.clock.date()) << 30)

@@ -1,7 +1,8 @@
-//! Remembers that a key has called its own subtree full, or one below it.
+//! Remembers that a key has reported its own subtree as full, or one below it.
 //!
-//! A device that holds only a part of that subtree cannot measure it, and neither can its teammates. So that word overrules
-//! them for one period, also after a restart. It ends sooner if the key takes it back, or a key on the chain is revoked.
+//! A device that holds only a part of that subtree cannot measure it, and neither can its teammates. So the report
+//! overrules them for one period, also after a restart. It ends sooner if the key takes it back, or if a key on the
+//! chain is revoked.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::fact::FactId;
 use crate::store::{Result, Subtree, View, busiest_subtree};
 
 impl Awaited {
-    /// Its id is that of no fact.
+    /// An entry for such a report. The entry's id is not that of any fact.
     fn called_full(witness: &Subtree, full: &Subtree, lasts: Duration) -> Self {
         let id = FactId::of(&postcard::to_stdvec(&(witness, full)).expect("these always have an encoding"));
         Self::new(id, full.clone(), Kind::CalledFull { witness_depth: witness.len(), lasts })
@@ -30,7 +31,7 @@ impl Awaited {
 }
 
 impl Ledger {
-    /// Replaces the earlier words of `witness` by what it has said in a meeting that began at `as_of`.
+    /// Replaces the earlier reports of `witness` by what it has said in a meeting that began at `as_of`.
     pub(crate) fn note_called_full(
         &self,
         witness: &Subtree,
@@ -49,7 +50,7 @@ impl Ledger {
                     Some(old) => {
                         let waited =
                             old.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed));
-                        // A repeated word gets some time to spare, so that not every meeting writes the list.
+                        // A repeated report gets some time to spare, so that not every meeting writes the list.
                         if old.lasts(period).saturating_sub(waited) < needed {
                             let lasts = period.saturating_add(period / SAVES_PER_PERIOD);
                             *old = Awaited::called_full(witness, full, lasts);
@@ -78,7 +79,8 @@ impl Ledger {
 }
 
 impl List {
-    /// The busiest subtree loses its narrowest, so that a thief pushes out only words about her own subtree.
+    /// Over the limit, the busiest subtree loses its narrowest report. So a thief pushes out only reports about her own
+    /// subtree.
     fn limit_called_full(&mut self, most: usize) {
         let mut words = self.facts.iter().positions(|fact| fact.class() == Class::CalledFull).collect_vec();
         let mut dropped = Vec::new();

@@ -1,4 +1,4 @@
-//! Groups the orphans by the signers of their revocations, so that a bulletin can choose among them.
+//! Groups the unattached revocations by their signers, so that a bulletin can choose among them.
 
 use std::collections::BTreeMap;
 

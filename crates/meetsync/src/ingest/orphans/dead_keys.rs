@@ -1,6 +1,7 @@
-//! The **dead keys**: those of which a device holds enrollments, and no live one.
+//! The **dead keys**: those of which a device holds enrollments, but no live one.
 //!
-//! Their orphans are paid for. Where a peer has more orphans than are heard, it is asked about these keys instead.
+//! Their revocations are prepaid, and so need no room. If a peer has more unattached revocations than a meeting can
+//! name, the device asks it about these keys instead.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 
@@ -13,12 +14,13 @@ use crate::fact::Key;
 use crate::store::{Record, Result, Subtree, View};
 use crate::trust::LogPoint;
 
-/// Those of 16 peers at least, in 32 KB.
+/// Enough for the inquiries to at least 16 peers, in 32 KB.
 const REMEMBERED: usize = 1024;
 
-/// The first bytes of each.
+/// The dead keys, each by its first bytes.
 pub(crate) struct DeadKeys {
-    /// Those known longest, which a thief's new keys cannot push back, take turns with all as shared down the tree.
+    /// Two orders alternate here: the keys known longest, which a thief's new keys cannot push back, and all keys as
+    /// shared down the tree.
     pub unrevoked: Vec<[u8; 8]>,
     /// Whether `unrevoked` may be only the start of that order.
     pub has_more: bool,
@@ -29,8 +31,9 @@ pub(crate) struct DeadKeys {
 }
 
 impl DeadKeys {
-    /// Whether nothing that has come since they were listed can have changed them. Listing them takes seconds after a
-    /// thief's flood, which every meeting would pay otherwise. Where reading the news is no quicker, this says no.
+    /// Whether the list is still right, since nothing that has come after it was made can have changed it. Listing the
+    /// keys takes seconds after a thief's flood, and every meeting would otherwise spend that time. This returns false
+    /// where reading the new facts is no quicker than listing again.
     pub(super) fn still_hold(&self, as_of: LogPoint, view: &View) -> Result<bool> {
         if as_of.generation != view.generation() {
             return Ok(false);
@@ -76,7 +79,7 @@ impl VainInquiries {
     }
 }
 
-/// Lists up to `most` unrevoked ones. A longer list begins with the same.
+/// Lists up to `most` unrevoked dead keys. A longer list begins with the same keys.
 pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
     let (fallen, mut revoked, mut read) = (fallen_subtrees(view, pause)?, BTreeSet::new(), 0);
     let mut first_of = |walk: &mut dyn Walk| -> Result<Vec<[u8; 8]>> {
@@ -111,7 +114,7 @@ fn start(key: Key) -> [u8; 8] {
     std::array::from_fn(|index| key.0[index])
 }
 
-/// The subtrees of the revoked keys that have enrolled any, but for those within another.
+/// The subtrees of the revoked keys that have enrolled any key, except those that lie within another such subtree.
 fn fallen_subtrees(view: &View, pause: &dyn Fn()) -> Result<Vec<Subtree>> {
     let mut fallen = Vec::new();
     // Most revoked keys are subkeys, which sponsor none.

@@ -1,6 +1,7 @@
-//! Draws some of a store's marks, in equal shares down the tree.
+//! Draws a random sample of a store's revocation markers, in equal shares down the tree.
 //!
-//! It passes over every mark once, and a thief decides how many there are. So it holds only those that can still be drawn.
+//! The draw passes over every marker once, and a thief decides how many there are. So it keeps in memory only those
+//! that can still be drawn.
 
 use itertools::Itertools;
 
@@ -9,11 +10,11 @@ use crate::store::{Item, Position, StoreError, Subtree, View};
 
 const MARKS_PER_PAUSE: usize = 1024;
 
-/// A mark's turn among those of its subtree, its lot, and where it is recorded.
+/// A marker's turn among those of its subtree, its lot, and where it is recorded.
 type Drawn = (usize, u64, Position);
 
-/// The positions of up to `most` marks. The subtrees take turns at every level, and within a turn the lowest `lot` is first.
-/// A mark without a lot is left out.
+/// The positions of up to `most` markers. The subtrees take turns at every level, and within a turn the lowest `lot` is
+/// first. A marker without a lot is left out.
 pub(crate) fn draw_marks<E: From<StoreError>>(
     view: &View,
     tiers: &[Tier],
@@ -55,7 +56,8 @@ pub(crate) fn salted_lot(salt: &[u8; 32], mark: &Item) -> u64 {
 
 struct Draw {
     most: usize,
-    /// What has been drawn in each subtree from the whole network down to the present sponsor's, and last of its own marks.
+    /// What has been drawn in each subtree from the whole network down to the present sponsor's, and last what has been
+    /// drawn of that sponsor's own markers.
     levels: Vec<Vec<Drawn>>,
 }
 
@@ -76,7 +78,7 @@ impl Draw {
         }
     }
 
-    /// The marks of the lowest level, with their turns in the one above.
+    /// The markers of the lowest level, with their turns in the one above.
     fn close(&mut self) -> impl Iterator<Item = Drawn> + use<> {
         let in_order = self.levels.pop().into_iter().flatten().sorted_unstable().take(self.most);
         in_order.enumerate().map(|(turn, (_, lot, at))| (turn, lot, at))

@@ -94,7 +94,7 @@ impl Walk for OldestFirst<'_> {
 pub(super) struct InTurns<'a> {
     view: &'a View,
     visited: Visited,
-    /// The first stands above the roots.
+    /// The first branch stands above the roots.
     branches: Vec<Branch>,
 }
 
@@ -102,7 +102,7 @@ pub(super) struct InTurns<'a> {
 struct Branch {
     /// The last is read first.
     unread: Vec<Cursor>,
-    /// Places in `branches`. It is the turn of the first.
+    /// Indexes into `branches`. The first has the next turn.
     children: VecDeque<usize>,
 }
 

@@ -1,11 +1,11 @@
-//! Chooses the orphans that a meeting names.
+//! Chooses the unattached revocations that a meeting names.
 //!
 //! They are grouped by the highest revoked key above them, or else by their signer. Each group has a cap, so a revoked
-//! thief's flood costs a meeting little, and the groups share the list down the tree. A group that is over
-//! its cap is offered whole besides, in pages of which a peer hears only a few in vain.
+//! thief's flood costs a meeting little, and the groups share the list down the tree. A group that is over its cap is
+//! also offered whole, in pages. A peer stops asking for those pages after a few that bring it nothing.
 //!
-//! To a partial store every revoked subkey of another scope is an orphan, though a peer may trust it. If they are too
-//! many for the list, it names the latest besides.
+//! To a partial store, every revocation of another scope's subkey is unattached, though a peer may trust that subkey.
+//! If there are too many for the list, the store also names the latest.
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
@@ -21,25 +21,27 @@ use super::table::OrphanTable;
 use crate::fact::{Date, Key};
 use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
 
-/// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
+/// This many keys of a long offer are named at once, so that no flood makes a lone revocation wait for the pages.
 pub(super) const NAMED_FIRST: usize = 32;
-/// Of a group that does not fit, the most needed are offered. The second figure fits whatever keys a thief has chosen.
+/// How many revocations are offered of a group that does not fit, the most needed first. The second figure fits
+/// whatever keys a thief has chosen.
 const PARTS_OF_GROUP: [usize; 2] = [4096, 2048];
 
 #[derive(Default)]
 pub(crate) struct OrphanOffer {
-    /// The most needed of the chosen. If there are no `chosen` pages, these are all.
+    /// The most needed of the chosen revocations. If there are no `chosen` pages, these are all.
     pub first: Vec<Offered>,
     pub chosen: Vec<Page>,
-    /// The orphans of each group that is over its cap: all of them, if they fit.
+    /// The unattached revocations of each group that is over its cap: all of them, if they fit.
     pub further: Vec<Vec<Page>>,
     /// Those of the `chosen` pages of which neither the keys nor the signers were known.
     pub of_strangers: Vec<Page>,
-    /// The keys of all orphans, and whether each is named above.
+    /// The keys of all unattached revocations, and whether each is named above.
     pub keys: BTreeSet<[u8; 8]>,
     pub is_whole: bool,
     unnamed: Vec<[u8; 8]>,
-    /// Of all orphans in the groups of which not all are chosen. A peer hears of every other one.
+    /// A digest of all the revocations in the groups of which not all are chosen. A peer hears of every other
+    /// revocation anyway.
     pub digest: [u8; 32],
 }
 
@@ -113,7 +115,7 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
         OrphanOffer { first: fair.iter().map(|(.., name)| *name).collect(), ..Default::default() };
     if fair.len() > NAMES_IN_PAGE {
         offer.first.truncate(NAMED_FIRST);
-        // The oldest stay ahead, since they are to have a room before the flood does.
+        // The oldest stay ahead, so that they get their room before the flood does.
         for (is_old, are_strangers) in [(true, false), (true, true), (false, false), (false, true)] {
             let part =
                 fair.iter().filter(|(group, old, _)| (*old, group.is_empty()) == (is_old, are_strangers));
@@ -174,8 +176,9 @@ fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize)
         .collect()
 }
 
-/// Half are the admins and devices that have been known longest, which a thief's new keys cannot push out. The others
-/// were revoked last, and so are the likeliest to have been on their way when the sponsor fell.
+/// Half of the chosen keys are the admins and devices that have been known longest, which a thief's new keys cannot
+/// push out. The others were revoked last, and so their revocations are the likeliest to have been on their way when
+/// the sponsor was revoked.
 fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = Placed<'a>> + use<'a> {
     let fair = |in_order: Vec<Placed<'a>>| {
         in_fair_order_by_key(in_order, 1, |placed| (Some((placed.key, &placed.above[..])), 1))

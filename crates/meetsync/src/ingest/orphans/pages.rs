@@ -1,7 +1,7 @@
-//! Cuts a long list of names into **pages**, so that a peer need hear only those that it has not got.
+//! Cuts a long list of names into **pages**, so that a peer needs to receive only the pages that it lacks.
 //!
-//! The cuts follow from the keys, so two devices with nearly the same names have nearly the same pages. Pages that were
-//! heard are remembered, so the next meeting goes on where a short one ended.
+//! The cuts depend on the keys, so two devices with nearly the same names have nearly the same pages. A device
+//! remembers the pages that it has received, so the next meeting goes on where a short one ended.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::Offered;
 
 pub(crate) const NAMES_IN_PAGE: usize = 64;
-/// In each list of an offer.
+/// The most pages in each list of an offer.
 pub(crate) const MAX_ORPHAN_PAGES: usize = 256;
 /// A thief can choose its keys, and would otherwise get a page for each.
 const LEAST_IN_PAGE: usize = 16;
@@ -20,12 +20,13 @@ const REMEMBERED: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct Page {
-    /// It covers the signers too, or a peer could leave a page with false ones in an honest page's place.
+    /// The digest covers the signers too. Otherwise a peer could leave a page with false signers in an honest page's
+    /// place.
     pub digest: [u8; 32],
     pub names: Arc<[Offered]>,
 }
 
-/// The last to be heard or used come last.
+/// The remembered pages. Those that were last received or used come last.
 #[derive(Default)]
 pub(crate) struct HeardPages(Mutex<VecDeque<Page>>);
 

@@ -1,10 +1,11 @@
-//! The revoked subkeys that a partial device names to one that keeps other scopes.
+//! The revoked subkeys that a partial device names to a device that keeps other scopes.
 //!
-//! A subkey may have a sponsor in the scopes of each. Neither then reconciles the other's enrollment or mark, and the
-//! revocation is no orphan. So the keys are named along with the orphans, but with [`NO_SIGNER`]: the peer takes only the
-//! revocations of keys that it has an enrollment of. All of them would fill its room for real orphans.
+//! A subkey may have one sponsor in the scopes of each device. Neither device then reconciles the other's enrollment or
+//! marker, and the revocation is not unattached. So such keys are named along with the unattached revocations, but with
+//! [`NO_SIGNER`]: the peer takes only the revocations of keys of which it has an enrollment. Taking all of them would
+//! fill its room for unattached revocations.
 //!
-//! Where they are too many for the pages, each meeting draws some of the others, so none stays behind for good.
+//! If the keys are too many for the pages, each meeting draws some of the others, so none stays behind for good.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::store::sums::Digest;
 use crate::store::{Item, Position, Result, StoreError, View};
 
 pub(super) const NO_SIGNER: [u8; 8] = [0; 8];
-/// So many of those that have no place in the pages are named in one meeting, in 2.5 KB.
+/// One meeting names this many of the keys that have no place in the pages, in 2.5 KB.
 pub(super) const DRAWN_ANEW: usize = 256;
 
 #[derive(Clone, Default)]
@@ -29,9 +30,9 @@ pub(crate) struct RevokedSubkeys {
     pub first: Vec<Offered>,
     pub pages: Vec<Page>,
     pub keys: BTreeSet<[u8; 8]>,
-    /// The marks of those keys, in order, if others may have been left out.
+    /// The markers of those keys, in order, if others may have been left out.
     chosen_marks: Option<Vec<Position>>,
-    /// A fingerprint of the marks that they were chosen from, and the pages that there was room for.
+    /// A fingerprint of the markers that they were chosen from, and the pages that there was room for.
     made_for: ([u8; 16], usize),
 }
 

@@ -1,13 +1,14 @@
-//! The room for the orphans of keys of which no enrollment is held.
+//! The room for the revocations of keys of which no enrollment is held.
 //!
-//! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
-//! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
-//! One signer has a small part of its subtree's room. On a partial store a root or a coordinator has half, since her revoked
-//! subkeys take room there too.
+//! A signature cannot be forged, so each revocation counts against its signer and the keys above that. A subtree has
+//! half the room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
+//! One signer has a small part of its subtree's room. On a partial store a root or a coordinator has half, since her
+//! revoked subkeys take room there too.
 //!
-//! To a partial store every revoked subkey of another scope is such an orphan, and a whole bundle brings them all. So it
-//! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
-//! the log, so no later fact changes it: a thief can empty none, and a signer's fall finds the main lane free.
+//! To a partial store, every revocation of another scope's subkey is of this kind, and a whole bundle brings them all.
+//! So the revocations that came while their signer was a live member of another scope are counted separately, in
+//! **lanes**. The lane follows from the order of the log, so no later fact changes it. A thief can empty no lane, and
+//! the main lane is still free when a signer is revoked.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;
@@ -23,14 +24,14 @@ use super::table::OrphanTable;
 use crate::fact::{Key, Role};
 use crate::store::{Position, Result, Subtree, View};
 
-/// Quiet revocations have rooms of their own, so many times smaller: 256 for a tablet, and 512 for a team.
+/// Quiet revocations have rooms of their own, which are this many times smaller: 256 for a tablet, and 512 for a team.
 const QUIET_PART: usize = 8;
 const QUIET_PART_OF_STRANGERS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
     Main,
-    /// Those above are few, and stay in the main one.
+    /// The admins above these are few, and stay in the main lane.
     TeamAdmins,
     Devices,
 }
@@ -41,20 +42,21 @@ struct Signer {
     first_subtree: Subtree,
     known_since: Position,
     is_root_or_coordinator: bool,
-    /// It holds for these parts of the log, and the main one for all others.
+    /// This lane applies to certain parts of the log, and the main lane to all others.
     lane: Lane,
     was_live: Vec<Range<Position>>,
 }
 
-/// The known signers of the orphans that are held, each with the end of the log when it was looked up. No later fact
-/// changes the room of an orphan from before that. A meeting counts the room anew for each of its messages.
+/// The known signers of the unattached revocations that are held, each with the end of the log when it was looked up.
+/// No later fact changes the room of an unattached revocation from before that. A meeting counts the room anew for each
+/// of its messages.
 #[derive(Default)]
 pub(super) struct KnownSigners(RefCell<HashMap<Key, (Position, Arc<Signer>)>>);
 
 pub(super) struct Room<'a> {
     view: &'a View,
     is_for_quiet: bool,
-    /// They are counted only once some room is needed.
+    /// The held revocations. They are counted only once some room is needed.
     uncounted: Option<&'a Orphans>,
     /// Those that have been looked up.
     signers: HashMap<Key, Option<Arc<Signer>>>,
@@ -98,14 +100,15 @@ impl<'a> Room<'a> {
                 signer => by_strangers.push((at, signer)),
             }
         }
-        // One that finds no other room stays in the strangers', or a thief could empty that by enrolling the signer.
+        // A revocation that finds no other room stays in the room for unknown signers. Otherwise a thief could empty
+        // that room by enrolling the signer.
         for (at, signer) in by_strangers {
             self.by_unknown += usize::from(!signer.is_some_and(|signer| self.charge(&signer, at)));
         }
         Ok(())
     }
 
-    /// Takes a place for an orphan by `signer`, and returns whether there was one.
+    /// Takes a place for an unattached revocation by `signer`, and returns whether there was one.
     pub fn take(&mut self, signer: Option<Key>) -> Result<bool> {
         self.count()?;
         let (caps, now) = (self.view.caps(), self.view.end());
@@ -170,8 +173,9 @@ impl<'a> Room<'a> {
     }
 }
 
-/// The orphans that are offered. A signer has more quiet ones than its room only if a refused thief has planted them, and
-/// their keys' enrollments have been dropped since. Those stay behind, since a peer may hold the enrollments and take all.
+/// The unattached revocations that are offered. A signer has more quiet ones than its room only if a refused thief has
+/// planted them, and their keys' enrollments have been dropped since. Those stay behind, since a peer may hold the
+/// enrollments and take all.
 pub(super) fn offered<'a>(
     view: &View,
     all: &'a OrphanTable,

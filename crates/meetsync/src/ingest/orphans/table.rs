@@ -1,5 +1,5 @@
-//! The orphans by key. There can be over a hundred thousand, so they lie in one block: a B-tree would take twice the
-//! room, in pages that an idle device could not give back.
+//! The unattached revocations by key. There can be over a hundred thousand, so they lie in one block: a B-tree would
+//! take twice the room, in pages that an idle device could not give back.
 
 use std::hash::{BuildHasher, RandomState};
 

@@ -1,8 +1,9 @@
-//! Who works on the list of orphans, and when.
+//! Decides which thread works on the list of unattached revocations, and when.
 //!
-//! Maintenance keeps it up to date. A meeting does only a little of that while it has anything else to do, and the rest
-//! once it has not. Nobody holds the list's lock for more than one piece. Whoever waits for the list gets one that is at
-//! least as late as the start of the wait, and does not wait for what arrives later: a thief can keep that up for ever.
+//! Maintenance keeps the list up to date. A meeting does only a little of that work while it has anything else to do,
+//! and the rest afterwards. No thread holds the list's lock for more than one piece. A thread that waits for the list
+//! gets one that is at least as recent as the start of the wait. It does not wait for facts that arrive later, since a
+//! thief can keep those coming for ever.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -16,21 +17,23 @@ use super::{OrphanOffer, digest_of, offer};
 use crate::fact::Key;
 use crate::store::{Generation, Position, Result, Store, View};
 
-/// An offer from up to so many orphans is made in a few milliseconds.
+/// An offer from up to this many revocations is made in a few milliseconds.
 const QUICKLY_OFFERED: usize = 1024;
-/// So many new revocations are not worth waking maintenance for, unless they may call for a long offer.
+/// This many new revocations are not worth waking maintenance for, unless they may call for a long offer.
 const FEW_REVOCATIONS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct OrphanList {
     listed: Mutex<Option<Orphans>>,
-    /// It has missed a change. The commit that made it may hold its lock.
+    /// The list has missed a change. This is a flag, since the commit that made the change may hold the list's lock.
     is_outdated: AtomicBool,
     /// A whole piece of work on it has left more to do.
     is_far_behind: AtomicBool,
-    /// How many orphans there were when maintenance last made an offer, or 0 if a meeting has asked for one since.
+    /// How many unattached revocations there were when maintenance last made an offer, or 0 if a meeting has asked for
+    /// one since.
     offered_in_vain: AtomicUsize,
-    /// Maintenance holds it while it works on the list. It has the store as it was when that last failed.
+    /// Maintenance holds this lock while it works on the list. It guards the version of the store at which that work
+    /// last failed.
     upkeep: Mutex<Option<(Generation, Position)>>,
     at_start: Option<(Generation, Position)>,
 }
@@ -40,7 +43,7 @@ impl OrphanList {
         Self { at_start: store.view().ok().map(|view| (view.generation(), view.end())), ..Self::default() }
     }
 
-    /// A digest of the keys of the orphans. `None` if they cannot be listed in about so many `reads`.
+    /// A digest of the keys of the unattached revocations. `None` if they cannot be listed in about so many `reads`.
     pub fn digest(&self, store: &Store, reads: u64) -> Result<Option<[u8; 32]>> {
         self.if_soon_listed(store, reads, |orphans| {
             *orphans.digest.get_or_insert_with(|| digest_of(orphans.by_key.iter().map(|(key, _)| key)))
@@ -61,7 +64,8 @@ impl OrphanList {
         Ok(self.after_piece(store, wanted, WHOLE_PIECE, |_, _| Ok(()))?.is_some())
     }
 
-    /// An offer from at least the orphans that are held now. It calls `pause` between the pieces of the work.
+    /// An offer from at least the unattached revocations that are held now. It calls `pause` between the pieces of the
+    /// work.
     pub fn offer(&self, store: &Store, pause: &dyn Fn()) -> Result<Arc<OrphanOffer>> {
         let at_start = store.view()?;
         let (view, edition, mut by_key, offer) = self.with(store, pause, |view, orphans| {
@@ -149,8 +153,8 @@ impl OrphanList {
         Ok(due.is_some())
     }
 
-    /// Nearly every revocation of a device outdates the offer, and few meetings need one. So after one that went unused,
-    /// the next waits for a meeting to ask, or for a large fall.
+    /// Nearly every revocation of a device outdates the offer, and few meetings need an offer. So after an offer that
+    /// went unused, the next waits until a meeting asks for it, or until a revocation cuts off many revoked keys.
     fn is_offer_due(&self, orphans: &Orphans) -> bool {
         orphans.offer.is_none() && orphans.by_key.len() > self.offered_in_vain.load(Relaxed) + QUICKLY_OFFERED
     }
@@ -219,7 +223,7 @@ fn end_in(earlier: &View, view: &View) -> Position {
     if earlier.generation() == view.generation() { earlier.end() } else { 0 }
 }
 
-/// The orphans of `earlier` that have been enrolled since, and so may be missing from a later list.
+/// The revoked keys of `earlier` that have been enrolled since, and so may be missing from a later list.
 fn enrolled_since(earlier: &View, view: &View) -> Result<Vec<(Key, Orphan)>> {
     let mut found = Vec::new();
     if earlier.generation() == view.generation() && earlier.end() < view.end() {

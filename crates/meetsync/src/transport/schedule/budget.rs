@@ -1,4 +1,4 @@
-//! When a try that is due can be afforded, and what it costs.
+//! Decides when the budgets allow a try that is due, and what the try costs.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,8 +19,8 @@ pub struct Budget {
     paths: [Path; 4],
 }
 
-/// How a peer is reached. These take turns at the routine tries: a listed peer may have no way to call with a revocation,
-/// so the wait for it must not grow with the neighbours, or with the addresses that a thief announces.
+/// How a peer is reached. The paths take turns at the routine tries. A listed peer may have no way to call with a
+/// revocation, so the wait for it must not grow with the number of neighbours, or of addresses that a thief announces.
 #[derive(Clone, Copy, PartialEq)]
 enum Path {
     Metered,
@@ -85,7 +85,7 @@ impl Budget {
         entry.account().or(is_in_vain.then_some(Account::Admitted))
     }
 
-    /// From when an address is owed a try, whatever that costs.
+    /// The time from which an address must be tried, whatever that costs.
     pub fn owed_at(&self, entry: &AddressEntry) -> Duration {
         (entry.connected_at + self.longest_wait).min(entry.debt.map_or(Duration::MAX, |debt| debt.free_at))
     }

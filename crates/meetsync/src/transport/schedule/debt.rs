@@ -1,12 +1,13 @@
-//! What an address is owed after a round: a meeting that begins after it, and gets through.
+//! A **debt**: after a round, the schedule must give each address a meeting that begins after the round and gets
+//! through. Until then, the address is **owed** that meeting.
 
 use std::time::Duration;
 
 use super::SHORTEST_PAUSE;
 use super::tries::Ending;
 
-/// News goes first in a meeting, so it has crossed once the tries for it have moved so much. This bounds what a round
-/// costs beyond a meter.
+/// News goes first in a meeting, so it has crossed once the tries for it have moved this many bytes. This bounds what a
+/// round costs beyond a meter's cap.
 const ENOUGH_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Default)]

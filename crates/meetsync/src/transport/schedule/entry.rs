@@ -17,17 +17,18 @@ const NEAR_FOR: Duration = Duration::from_secs(15);
 const HEAD_START_IF_REVOCATIONS_DIFFER: Duration = Duration::from_secs(10);
 const TIME_FOR_THE_CARRIER_TO_CALL: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_A_TIE: Duration = Duration::from_millis(500);
-/// After so many broken meetings in a row, further tries are routine. Or a peer could have tries without end by cutting each.
+/// After this many broken meetings in a row, further tries are routine ones. Otherwise a peer could get endless tries
+/// by cutting each one.
 const FREE_RETRIES: u32 = 3;
 
 pub struct AddressEntry {
     pub source: AddressSource,
     since: Duration,
-    /// `None` during a try, unless news has come since it began.
+    /// When the next try is due. It is `None` during a try, unless news has come since the try began.
     pub due: Option<Duration>,
     pub pause: Duration,
     pub last: Option<Attempt>,
-    /// Only this device's own news and clock make one.
+    /// Only this device's own news and its clock create a debt.
     pub debt: Option<Debt>,
     /// No budget holds back its next try, because of an announcement or a beacon. Anyone can forge or replay those.
     pub is_urgent: bool,
@@ -38,10 +39,10 @@ pub struct AddressEntry {
     pub has_answered: bool,
     /// How many meetings have broken since one finished.
     pub breaks: u32,
-    /// Of the last try that got a connection.
+    /// How the last try that got a connection ended.
     pub ending: Option<Ending>,
     pub patience: Patience,
-    /// It was cut at its limit of bytes.
+    /// The last try was cut at its limit of bytes.
     pub has_backlog: bool,
     /// The key that was admitted at this address. A key is recorded for one address only, since a thief can
     /// have many.
@@ -101,7 +102,8 @@ impl DialQueue {
         }
     }
 
-    /// Each of these addresses has a key of its own, and any number of them may have just gone out of range.
+    /// Whether an address is dialed for its debt even if this queue is full. Each of these addresses has a key of its
+    /// own, and any number of them may have just gone out of range.
     pub fn always_has_room_for_debts(self) -> bool {
         matches!(self, Self::Present | Self::Absent)
     }
@@ -134,7 +136,7 @@ impl AddressEntry {
         }
     }
 
-    /// What pays for the next try, if that is routine.
+    /// The budget to which the next try is charged, if it is a routine one.
     pub fn account(&self) -> Option<Account> {
         match self.last {
             _ if self.may_lack_revocations() || self.has_free_retry() => None,
@@ -149,7 +151,8 @@ impl AddressEntry {
         (1..=FREE_RETRIES).contains(&self.breaks)
     }
 
-    /// A peer that is new or back in range may, or may carry one, unless its beacon says otherwise.
+    /// Whether either side may lack a revocation. That holds for a peer that is new or back in range, unless its beacon
+    /// says otherwise.
     pub fn may_lack_revocations(&self) -> bool {
         let was_away = matches!(self.last, None | Some(Attempt::Unreachable)) && !self.has_answered;
         self.is_urgent || (was_away && self.hint() != Hint::Same)

@@ -1,8 +1,8 @@
-//! When the schedule ends a meeting that it has dialed.
+//! Decides when the schedule ends a meeting that it has dialed.
 //!
-//! A meeting carries what was held when it began, its agreement has that date, and it takes a place. So a long one is
-//! ended once its peer is owed later news, once the peer is due to be asked again, or for a try that has no place. It
-//! keeps what has crossed, and the next goes on from there.
+//! A meeting carries only what was held when it began, its agreement has that date, and it takes up a place. So the
+//! schedule ends a long meeting once there is later news for its peer, once the peer is due to be asked again, or when
+//! another try has no place. The facts that have crossed are kept, and the next meeting goes on from there.
 
 use std::time::Duration;
 
@@ -15,9 +15,11 @@ use super::{DAY, Next, Schedule};
 use crate::meeting::Report;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
-/// A thief earns patience by being slow. Only a listed peer, whose link may be truly slow, keeps others waiting longer.
+/// A meeting is left alone for longer if it is slow, which a thief could exploit. So only a listed peer, whose link may
+/// be truly slow, keeps others waiting longer than this.
 const LONGEST_WAIT_FOR_A_PLACE: Duration = Duration::from_secs(40);
-/// A meeting that has moved both has had time for more than its opening and the news, and for the largest fact.
+/// A meeting that has moved both this many facts and the bytes below has had time for more than its opening and the
+/// news, and for the largest fact.
 const USEFUL_FACTS: u64 = 8;
 const USEFUL_BYTES: u64 = 128 << 10;
 
@@ -102,7 +104,8 @@ impl Schedule {
         ends.min().map(|(at, _, address)| (at, address))
     }
 
-    /// Not when its address is merely due or urgent: a backlog makes it due, and anyone's announcement urgent.
+    /// The time from which the meeting under way is outdated. An address that is merely due or urgent does not count,
+    /// since a backlog makes it due, and anyone's announcement makes it urgent.
     fn outdated_at(&self, address: &str, under_way: &Try) -> Duration {
         match self.entries.get(address) {
             Some(entry) if entry.debt.is_some() || entry.rumor.is_some() => Duration::ZERO,

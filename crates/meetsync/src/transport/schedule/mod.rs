@@ -1,8 +1,9 @@
-//! Decides whom to dial and when, and when to renew the advertisement. It has no sockets and never waits: a
+//! Decides whom to dial and when, and when to renew the advertisement. The schedule has no sockets and never waits: a
 //! transport tells it what was heard and what happened.
 //!
-//! Each address is due at some time of its own. Urgent news makes all due at once ([`urgency`]), and other tries wait
-//! for the [`budget`]. What an address is then owed is its [`debt`], and no long meeting holds that up ([`hanging_up`]).
+//! Each address is due at some time of its own. Urgent news makes all addresses due at once ([`urgency`]), and other
+//! tries wait for the [`budget`]. The meeting that an address must get after such news is its [`debt`], and no long
+//! meeting holds that up ([`hanging_up`]).
 
 mod bucket;
 mod budget;
@@ -85,7 +86,8 @@ pub struct Schedule {
 struct Advertising {
     psm: Option<u8>,
     due: Duration,
-    /// The marks have changed since. It is renewed with their round, since every neighbour dials a new beacon.
+    /// The revocation markers have changed since the advertisement was made. It is renewed with their round, since
+    /// every neighbour dials a new beacon.
     is_outdated: bool,
 }
 
@@ -226,7 +228,7 @@ impl Schedule {
         Some(self.budget.meter.as_ref()?.bytes_left(self.clock.uptime()))
     }
 
-    /// Whether ordinary facts wait for the metered link's cap. A try under way has paid beforehand, so it is false then.
+    /// Whether ordinary facts wait for the metered link's cap. It is false during a try, which is charged in advance.
     pub fn is_metered_cap_spent(&self) -> bool {
         let is_trying = self.dialing.keys().any(|address| self.budget.is_metered(address));
         !is_trying && self.budget.meter.as_ref().is_some_and(|meter| meter.allows_at() > self.clock.uptime())
@@ -368,7 +370,7 @@ impl Schedule {
                 Round::Revocation if entry.hint() == Hint::Same => {}
                 Round::Revocation | Round::UnstoredRevocation => entry.owe(now),
                 _ if self.budget.is_metered(address) => {}
-                // It is tried again soon in any case, and must then have a place.
+                // The address is tried again soon in any case, and must then have a place.
                 _ if !entry.may_take_news() && entry.sighting().is_none() => {
                     entry.debt = Some(Debt::default())
                 }

@@ -62,7 +62,7 @@ impl Rounds {
         let quota = self.quotas[depth.min(self.quotas.len() - 1)];
         let mut counted =
             self.past.iter().filter(|(_, chain)| chain.starts_with(&source[..depth])).collect_vec();
-        // By key and not by branch, since a stolen key may have several sponsors.
+        // The rounds are counted by key and not by branch, since a stolen key may have several sponsors.
         let others =
             counted.iter().flat_map(|(_, chain)| chain.iter().unique()).filter(|key| !source.contains(key));
         if let Some((busiest, _)) =

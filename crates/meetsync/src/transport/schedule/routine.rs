@@ -13,7 +13,7 @@ const SLOWER_ON_LOW_BATTERY: u32 = 6;
 /// A device that refuses to answer may borrow so many.
 const OVERDRAFT_WHEN_STALE: u64 = 4;
 
-/// Peers that refuse, or are refused, have a budget apart, so that they take no turn from the others.
+/// Peers that refuse, or are refused, have a separate budget, so that they take no turn from the others.
 #[derive(Clone, Copy)]
 pub enum Account {
     Admitted,

@@ -15,7 +15,7 @@ pub struct Try {
     pub began: Duration,
     pub stage: Stage,
     pub patience: Patience,
-    /// What was owed when it began. Whatever its entry is owed has come since.
+    /// The debt that the address had when the try began. Any debt in its entry has arisen since.
     pub debt: Option<Debt>,
     pub was_urgent: bool,
     pub tells_rumor: bool,
@@ -39,11 +39,11 @@ impl Try {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Ending {
     NoConnection,
-    /// It broke before a key was proved.
+    /// The try broke before a key was proved.
     Unproved,
     /// It ended early, or left something out, for a reason that may have passed.
     Broken,
-    /// The schedule asked for that.
+    /// The schedule asked to hang up.
     HungUp,
     AtByteLimit,
     /// It is reported as cut although the link held, as when a disk is full. Another meeting may well end the same way.
@@ -81,7 +81,7 @@ impl Ending {
     }
 }
 
-/// Whether a meeting has moved so many facts that its opening was a small part of it. A thief who pays that much for
+/// Whether a meeting has moved so many facts that its opening was a small part of it. A thief who sends that much for
 /// each try could as well keep one meeting open.
 pub fn was_worth_its_opening(report: &Report) -> bool {
     const LEAST_FACTS: u64 = 8;

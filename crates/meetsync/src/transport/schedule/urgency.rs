@@ -14,18 +14,20 @@ use crate::transport::Holdings;
 /// The quotas for the network, a root, a key below a root, and any deeper key.
 const REVOCATIONS: &[usize] = &[1024, 512, 32, 16];
 const UNPLACED_REVOCATIONS: &[usize] = &[8];
-/// Any admin can make these up, and each such round also dials the peers whose beacons are alike.
+/// The quotas for unattached revocations. Any admin can make those up, and each such round also dials the peers whose
+/// beacons are alike.
 const ORPHANS: &[usize] = &[32, 16, 8, 4];
 const OWN_DECISIONS: &[usize] = &[32];
-/// Every device that such news reaches has a round for it, and a large network has it all day long.
+/// The quota for others' enrollments and rosters. Every device that such news reaches has a round for it, and a large
+/// network has such news all day long.
 const OTHERS_DECISIONS: &[usize] = &[8];
 
 /// What a round is for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Round {
     Revocation,
-    /// No beacon tells of a revocation that the store has not taken, or of an orphan, so a peer with the same marks may
-    /// lack it.
+    /// No beacon tells of a revocation that the store has not taken, or of an unattached one. So a peer with the same
+    /// markers may lack it.
     UnstoredRevocation,
     OwnDecision,
     /// Its signer may have told everybody, so it is spread as a [rumor](super::entry::Rumor).
@@ -81,7 +83,7 @@ impl Urgency {
         }
     }
 
-    /// They wait a little, so that the facts of one command share a round.
+    /// Notes new enrollments and rosters. Their round waits a little, so that the facts of one command share it.
     pub fn note_decisions(&mut self, before: &Holdings, after: &Holdings, relays: bool, now: Duration) {
         let (before, after, soon) = (&before.decisions, &after.decisions, now + SHORTEST_PAUSE);
         let chain =
@@ -108,7 +110,7 @@ impl Urgency {
         all.into_iter().filter_map(Rounds::due).min()
     }
 
-    /// The round that begins now, if any. It stands in for those that are owed and are no more urgent.
+    /// The round that begins now, if any. It also serves for the pending rounds that are no more urgent.
     pub fn begin_round(&mut self, now: Duration) -> Option<Round> {
         let is_for_orphan = self.orphans.begin(now);
         let round = if is_for_orphan || self.revocations.begin(now) || self.unplaced_revocations.begin(now) {

@@ -14,7 +14,7 @@ use crate::store::address::{Span, Tier};
 use crate::store::sums::Counts;
 use crate::store::{Generation, Keep, Position, Result, Subtree, View};
 
-/// So many are read again each time.
+/// Up to this many enrollments are simply read again each time.
 const FEW: u64 = 32;
 const MAX_ADMINS: usize = 64;
 
@@ -26,7 +26,8 @@ impl Default for EnrolledCache {
     }
 }
 
-/// Those that lie before `end` in the log. A live admin's enrollments only ever grow, so they serve every later view.
+/// The enrollments that lie before `end` in the log. A live admin's enrollments only ever grow, so they serve every
+/// later view.
 #[derive(Default)]
 struct Enrolled {
     generation: Generation,

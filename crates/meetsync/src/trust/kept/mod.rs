@@ -14,11 +14,11 @@ use crate::store::sums::Digest;
 use crate::store::{Keep, Result, Subtree};
 use enrolled::EnrolledCache;
 
-/// An admin may have enrolled so many members in all for each key of its budget. That bounds the work and the memory.
+/// An admin may have enrolled this many members in all for each key of its budget. That bounds the work and the memory.
 const READS_PER_KEY: usize = 32;
-/// Under the earlier rule, a root's budget of keys is that of so many admins.
+/// Under the earlier rule, a root's budget of keys is that of this many admins.
 const ADMINS_PER_ROOT: usize = 16;
-/// A device's own, and those of its usual peers.
+/// Enough for a device's own `keep`, and for those of its usual peers.
 const MAX_KEEPS: usize = 32;
 
 /// When an admin above a kept scope has so many keys there that its whole subtree is kept.
@@ -112,13 +112,14 @@ impl Trust<'_> {
         Ok(kept)
     }
 
-    /// For an admin whose `scope` lies above a kept one. If it has more keys there than its `budget`, it is `large`, and kept
-    /// whole. So its thief can cost the device disk, as it can any other, but hides nothing from it.
+    /// Works out what is kept below an admin whose `scope` lies above a kept one. If the admin has more keys there than
+    /// its `budget`, it is `large`, and its subtree is kept whole. So its thief can cost the device disk space, as it
+    /// can any other device, but hides nothing from it.
     ///
-    /// An admin of the whole network has no budget, since its subtree may be all there is. Its thief adds two spans with
-    /// each key, but could stop every answer anyway.
+    /// An admin of the whole network has no budget, since its subtree may be the whole store. Its thief adds two spans
+    /// with each key, but could stop every answer anyway.
     ///
-    /// Revoked keys count too, and a budget is shared out evenly. So no further fact makes a live one unkept.
+    /// Revoked keys count too, and a budget is shared out evenly. So no further fact makes a live key unkept.
     fn kept_below(
         &self,
         rule: KeepRule,

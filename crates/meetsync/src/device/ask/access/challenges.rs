@@ -1,8 +1,8 @@
 //! The challenges that a device has given out since it started.
 //!
-//! Anyone may ask for any number, so none is stored. Each holds its own serial number and deadline, sealed with a
-//! secret that is only in memory. All that is kept is a window of recent serials, as in IPsec, with a short
-//! fingerprint of the request that has spent each.
+//! Anyone may ask for any number of challenges, so the device stores none. Each challenge contains its own serial
+//! number and deadline, encrypted with a secret that is only in memory. The device keeps only a window of recent serial
+//! numbers, as IPsec does, with a short fingerprint of the request that used each one.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -16,20 +16,20 @@ use crate::device::Error;
 use crate::fact::Challenge;
 
 const LIFETIME: Duration = Duration::from_secs(120);
-/// 128 KiB at most, and 4 MiB more if all are spent. A challenge is forgotten only if a million others are given out
-/// after it.
+/// The window takes 128 KiB at most, and 4 MiB more if all its challenges are used. A challenge is forgotten only if a
+/// million others are given out after it.
 const WINDOW_PAGES: usize = 1 << 14;
 const PAGE_SLOTS: u64 = 64;
 const UNSPENT: u32 = 0;
 
-/// A fingerprint for each serial. It takes memory only once one of them has had a yes.
+/// A fingerprint for each serial number. A page takes memory only once one of its challenges has had a yes.
 type Page = Option<Box<[u32; PAGE_SLOTS as usize]>>;
 
 #[derive(Default)]
 pub struct Challenges {
     secret: Option<[u8; 32]>,
     issued: u64,
-    /// It ends in the page of the latest serial.
+    /// The window, which ends with the page of the latest serial number.
     spent: VecDeque<Page>,
 }
 
@@ -62,7 +62,7 @@ impl Challenges {
         Ok(())
     }
 
-    /// It only chooses between two reasons for a no.
+    /// The fingerprint only decides which of two reasons a denial gives.
     fn fingerprint(&self, request: impl Hash) -> u32 {
         let mut hasher = DefaultHasher::new();
         (self.secret, request).hash(&mut hasher);

@@ -1,7 +1,7 @@
-//! A signed request's bytes: a COSE_Sign1 (RFC 9052) of one fixed shape, which `docs/requests.md` gives.
+//! The bytes of a signed request: a COSE_Sign1 (RFC 9052) of one fixed shape, which `docs/requests.md` describes.
 //!
-//! What COSE has a key sign begins with `84 6a "Signature1"`, and all else that a key signs here begins with
-//! `"meetsync"`. So neither can be passed off as the other.
+//! Every message that COSE signs begins with `84 6a "Signature1"`, and every other message that a key signs here begins
+//! with `"meetsync"`. So neither kind can be passed off as the other.
 
 use std::convert::Infallible;
 
@@ -49,12 +49,13 @@ pub struct Claims {
     pub challenge: Challenge,
 }
 
-/// The unprotected header: facts prove themselves. Each list is empty, or begins below a root.
+/// The unprotected header. Its facts need no protection, since they carry their own signatures. Each list is empty, or
+/// begins below a root.
 #[derive(Default)]
 pub struct Carried {
     /// The enrollments down to the signer.
     pub chain: Vec<Fact>,
-    /// Those down to an admin, and then its roster of the team.
+    /// The enrollments down to an admin, and then that admin's roster of the team.
     pub roster: Vec<Fact>,
     /// The enrollment of a coordinator and then its bulletin, or a root's bulletin alone.
     pub bulletin: Vec<Fact>,
@@ -153,8 +154,8 @@ impl Carried {
         Some(carried)
     }
 
-    /// Whether the facts are the signer's chain, the team's roster and a bulletin. A request must not be a way to hand a
-    /// device any others.
+    /// Whether the facts are only the signer's chain, the team's roster and a bulletin. A request must not be a way to
+    /// hand a device any other facts.
     fn bears_on(&self, Claims { signer, team, .. }: &Claims) -> bool {
         let is_linked = |facts: &[Fact]| {
             let mut pairs = facts.iter().tuple_windows();

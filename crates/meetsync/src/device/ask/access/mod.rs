@@ -106,7 +106,7 @@ pub struct Accepted {
 }
 
 impl Accepted {
-    /// What a log keeps of it.
+    /// What a log should record of the request.
     pub fn origin(&self) -> RequestOrigin {
         RequestOrigin::new(self.signer, &self.body)
     }
@@ -129,7 +129,7 @@ impl RequestOrigin {
 }
 
 impl Device {
-    /// The most that [`Device::sign_request`] signs. For more, sign its hash.
+    /// The largest body that [`Device::sign_request`] signs. For a larger one, sign its hash.
     pub const MAX_REQUEST_BODY_BYTES: usize = crate::fact::limits::MAX_REQUEST_BODY_BYTES;
 
     /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
@@ -148,7 +148,7 @@ impl Device {
         let (answer, otherwise) = match need {
             Need::Member => (context.verdict(key, Some(team)), Denial::NotOnRoster),
             Need::Admin => (context.is_admin(key, team), Denial::NotAdmin),
-            // A yes to either is enough, but a no needs both.
+            // One yes is enough, but a denial needs a no to both questions.
             Need::MemberOrAdmin => match (context.verdict(key, Some(team)), context.is_admin(key, team)) {
                 (Ok(yes), _) | (_, Ok(yes)) if yes.value => (Ok(yes), Denial::NotOnRoster),
                 (member, admin) => (admin.and(member), Denial::NotOnRoster),
@@ -213,8 +213,9 @@ impl Device {
 
     /// Was this signed by a key that may act for this team, for this device, just now? A privileged request.
     ///
-    /// What the request carries is stored first, by the rules for a peer's facts. That is no meeting, and settles
-    /// nothing: the answer is that of [`Device::check_access`], and needs the same agreement.
+    /// The facts that the request carries are stored first, by the rules for a peer's facts. That does not count as a
+    /// meeting, and makes no agreement. So the answer is that of [`Device::check_access`], and needs the same
+    /// agreement.
     pub fn verify_request(&self, request: &[u8], team: &Scope, need: Need) -> Result<Accepted, AccessError> {
         self.answer_context()?;
         let envelope = Envelope::decode(request).ok_or(Denial::Malformed)?;
@@ -234,7 +235,7 @@ impl Device {
             Err(AccessError::Denied(Denial::Unknown)) if shows_cut_off => Err(Denial::CutOff.into()),
             answer => answer,
         }?;
-        // Only a yes spends the challenge, or anyone who had overheard it could spend it.
+        // Only a yes uses the challenge up. Otherwise anyone who had overheard the challenge could use it up.
         self.0.challenges.lock().spend(challenge, asked, now())?;
         Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds, unrevoked_as_of })
     }
@@ -246,8 +247,8 @@ impl Device {
         Some(RequestOrigin::new(envelope.claims.signer, envelope.body))
     }
 
-    /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off,
-    /// which the store cannot tell, since it takes no such facts.
+    /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off. The store
+    /// cannot tell that, since it takes no cut-off facts from a peer.
     fn take_carried(&self, Carried { chain, roster, bulletin }: &Carried) -> Result<bool, Error> {
         let mut chain_is_valid = true;
         for (is_chain, group) in [(true, chain), (false, roster), (false, bulletin)] {
@@ -274,7 +275,8 @@ impl Device {
     }
 }
 
-/// The roster in force, and the chain that does the most for `key` in that team.
+/// The facts that a request should carry: the roster in force, and the chain that gives `key` the most rights in that
+/// team.
 fn to_carry(trust: &Trust, key: &Key, team: &Scope) -> Result<Carried, Error> {
     let chain = match grants_in_team(trust, key, team)?.into_iter().next().or(trust.best_grant(key)?) {
         Some(grant) => trust.ancestry(&grant.id)?,

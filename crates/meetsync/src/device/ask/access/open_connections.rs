@@ -5,11 +5,12 @@ use crate::fact::Key;
 use crate::trust::Standing;
 
 impl Device {
-    /// Whether the open connections of `key`, which was let in earlier, must end: it is revoked or cut off. Ask once when a
-    /// connection opens, and again [after each change](Device::on_change).
+    /// Whether the open connections of `key`, which was let in earlier, must end: it is revoked or cut off. Ask once
+    /// when a connection opens, and again [after each change](Device::on_change).
     ///
     /// It works when stale, and counts the revocations for which the disk had no room. False is no permission, and lets
-    /// nobody in. Staleness and a removal from a roster end no connection. After an error, keep the connection and ask again soon.
+    /// nobody in. Staleness and a removal from a roster end no connection. After an error, keep the connection and ask
+    /// again soon.
     pub fn must_disconnect(&self, key: &Key) -> Result<bool, Error> {
         self.check_process()?;
         // Read before the store, so that a revocation which is stored meanwhile is found in either.
@@ -26,7 +27,8 @@ impl Device {
                 !unstored.is_empty()
                     && trust.live_grants(key)?.iter().all(|grant| unstored.is_on(&grant.chain))
             }
-            // A compaction drops a cut-off key's enrollment. So does a wipe any key's, but that gives no fresh no.
+            // A compaction drops a cut-off key's enrollment. A wipe drops every enrollment, but a wiped device is
+            // stale, and so denies nobody.
             Standing::Unknown => match self.is_trusted(key) {
                 Err(Error::Stale(_)) => false,
                 is_trusted => !is_trusted?,

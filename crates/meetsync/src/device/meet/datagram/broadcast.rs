@@ -15,19 +15,21 @@ use crate::device::{Device, Error};
 use crate::fact::{Fact, Key};
 use crate::store::{Subtree, View, in_fair_order};
 
-/// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
-/// came, and leaves the rest to meetings.
+/// A timer's interval begins at one turn and doubles this many times. The timer then stops, about 3,000 turns after the
+/// news came, and leaves the rest to meetings.
 const DOUBLINGS: u32 = 11;
-/// Any key may have an enrollment that only the hearer holds. These repeats are for that hearer, and come after the rush.
+/// After these doublings the revocation is sent whole. Any key may have an enrollment that only the receiver holds.
+/// These repeats are for such a receiver, and come after the first rush.
 const WHOLE_AFTER_DOUBLINGS: [u32; 2] = [4, 8];
-/// A repeat is left out if others have sent that revocation so often since the last one.
+/// A repeat is left out if others have sent that revocation this often since the last repeat.
 const ENOUGH_OVERHEARD: u32 = 2;
 /// The timers for news that are shared down the tree, besides those of the store's list.
 const SHARED_NEWS: usize = 256;
 const SHARED_ORPHANS: usize = 64;
-/// Anyone can make up orphans, so together they get one turn in so many at most.
+/// Anyone can make up unattached revocations, so together they get at most one turn in this many.
 const TURNS_PER_ORPHAN: u64 = 8;
-/// How often a timer begins anew after an outage. Or a modem that drops idle connections would keep the radio busy for ever.
+/// How often a timer may restart after an outage. Without a limit, a modem that drops idle connections would keep the
+/// radio busy for ever.
 const MAX_RESTARTS: u32 = 4;
 
 /// The revocations of roots, admins and devices that a device passes on over one radio.
@@ -42,18 +44,19 @@ pub struct Broadcast {
     /// lists only once, so no replay starts a timer, and no thief can push out another's. Also one for each
     /// key whose revocation the store could not take.
     timers: HashMap<Key, Timer>,
-    /// The keys that were revoked last, while their timers run. The store's list never ages, so in an old network it
-    /// has room for only a few of one team's.
+    /// The keys that were revoked last, while their timers run. Entries never expire from the store's list, so in an
+    /// old network that list has room for only a few of one team's keys.
     news: News,
     /// The same for keys that have no live enrollment here.
     orphans: News,
-    /// The first turn that may go to one of those.
+    /// The first turn that may go to an unattached revocation.
     turn_of_orphans: u64,
     served: Served,
     served_orphans: Served,
-    /// While the store cannot be read: how often each of the home's revocations has been sent, and its next turn.
+    /// While the store cannot be read: how often each of the write-ahead log's revocations has been sent, and its next
+    /// turn.
     unjudged: HashMap<Key, (u32, u64)>,
-    /// The pieces that are left of the last of those.
+    /// The pieces of the last such revocation that have yet to be sent.
     unsent: VecDeque<Vec<u8>>,
     unfinished: Unfinished,
     random: ChaCha20Rng,
@@ -66,24 +69,28 @@ struct Served(HashMap<Subtree, u64>);
 struct Timer {
     first_subtree: Subtree,
     is_orphan: bool,
-    /// A key that is cut off joins the orphans only once.
+    /// A key that is cut off joins the list of unattached revocations only once.
     was_orphan: bool,
     substitute: Option<Vec<u8>>,
     doublings: u32,
-    /// `None` once it has stopped.
+    /// The turn at which the timer is due, or `None` once it has stopped.
     due: Option<u64>,
-    /// It has stopped because its key has no live enrollment, and no place among the orphans.
+    /// The timer has stopped because its key has no live enrollment, and no place in the list of unattached
+    /// revocations.
     awaits_enrollment: bool,
-    /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
+    /// How often others have been heard to send the revocation. It is `None` until this device has sent it, so that a
+    /// replay cannot keep the device from passing it on.
     overheard: Option<u32>,
-    /// One more if it goes in two forms, since one neighbour's sending is then overheard twice.
+    /// How many overheard copies suppress a repeat. It is one more if the revocation goes in two forms, since each
+    /// neighbour is then overheard twice.
     enough_overheard: u32,
-    /// How often it has been begun, and the pieces that are left of the last time.
+    /// How often sending has begun, and the pieces that are left from the last time.
     times: u32,
     unsent: VecDeque<Vec<u8>>,
-    /// A start has begun it beyond the repeats that go whole, and it has not gone whole since.
+    /// After a restart the timer began past the repeats that send the revocation whole, and it has not been sent whole
+    /// since.
     owes_whole: bool,
-    /// The last turn that it has had.
+    /// The last turn in which the revocation was sent.
     sent_in: Option<u64>,
     restarts: u32,
 }
@@ -215,7 +222,8 @@ impl Broadcast {
         Ok(heard)
     }
 
-    /// Now, and not at the first turn: a modem may come much later, and what is revoked until then is news.
+    /// Takes in the revocations that the store already holds. That happens now and not at the first turn, since a modem
+    /// may connect much later, and whatever is revoked until then is news.
     fn take_over_old_news(&mut self) -> Result<(), Error> {
         let device = self.device.clone();
         let trust = device.trust()?;
@@ -247,7 +255,7 @@ impl Broadcast {
         Ok(self.orphans.read(view.latest_revocations()?, place)?)
     }
 
-    /// Starts a timer for each key that is new in `recent`, has a new substitute or is an orphan no more.
+    /// Starts a timer for each key that is new in `recent`, has a new substitute, or has got a live enrollment.
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
@@ -299,8 +307,8 @@ impl Broadcast {
         }
     }
 
-    /// The next key to send. The orphans first take turns among themselves, or a team's ordinary repeats would count
-    /// against its orphans. The first of them then waits for its subtree's turn, as any other key does.
+    /// The next key to send. The unattached revocations first take turns among themselves, or a team's ordinary repeats
+    /// would count against them. The first of them then waits for its subtree's turn, as any other key does.
     fn next_due(&self, recent: &[Key]) -> Option<Key> {
         let is_due = |timer: &&Timer| timer.due.is_some_and(|due| due <= self.turn);
         let due = || recent.iter().filter_map(|key| self.timers.get(key)).filter(is_due);
@@ -314,7 +322,7 @@ impl Broadcast {
 }
 
 impl Served {
-    /// It descends into the subtree that has waited longest. A key goes before all that lie below it, so a thief's flood
+    /// Descends into the subtree that has waited longest. A key goes before all the keys below it, so a thief's flood
     /// never delays the thief's own revocation.
     fn first_in_turn<'a>(&self, places: impl Iterator<Item = &'a Subtree>) -> Option<Subtree> {
         let mut places = places.collect_vec();
@@ -367,12 +375,14 @@ impl Timer {
         Ok(self.unsent.pop_front())
     }
 
-    /// An orphan, or a key that is known to have several enrollments, goes whole the first time, which is never left out.
+    /// Whether to send the whole revocation instead of a short form. An unattached revocation goes whole the first
+    /// time, and so does that of a key with several known enrollments. The first time is never left out.
     fn goes_whole(&self, view: &View, key: &Key, max_bytes: usize) -> Result<bool, Error> {
         Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
         } else if self.owes_whole {
-            // Pieces wait for the next sending, or after a start the news would wait four times as long for its first.
+            // A revocation that needs pieces waits for the next repeat. Otherwise, after a start, news would wait four
+            // times as long to be sent at all.
             let fits = |it: Fact| packing::whole(&it).bytes.len() <= sealing::room_in(max_bytes);
             self.times > 0 || view.revocation(key)?.is_some_and(fits)
         } else {

@@ -78,9 +78,9 @@ pub(in crate::device) fn unpack_kept(view: &View, bytes: &[u8]) -> store::Result
 impl Device {
     /// The revocation of `key` as a datagram. Every call gives other bytes.
     ///
-    /// It is the whole revocation wherever that fits, which usually takes 235 bytes, since a hearer may know the key by another
-    /// enrollment than this device does. Otherwise it is a short form of 106 bytes, or 171 with a cosigner. It is `None` if
-    /// that needs more than `max_bytes` too, or if the device lacks the members' secret.
+    /// It is the whole revocation wherever that fits, which usually takes 235 bytes, since a receiver may know the key
+    /// by another enrollment than this device does. Otherwise it is a short form of 106 bytes, or 171 with a cosigner.
+    /// It is `None` if that needs more than `max_bytes` too, or if the device lacks the members' secret.
     ///
     /// To let the library choose what to send and when, use [`Device::broadcast`].
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
@@ -89,13 +89,14 @@ impl Device {
         single.map_or(Ok(None), |bytes| self.seal_datagram(&bytes))
     }
 
-    /// The places of the orphans among the latest revocations, of which it reads more than a QR code holds.
+    /// The places of the unattached revocations among the latest revocations, of which it reads more than a QR code
+    /// holds.
     pub(crate) fn latest_orphans(view: &View) -> store::Result<Vec<Subtree>> {
         let keys = view.latest_revocations()?.take(16).filter_map_ok(|record| record.fact.revoked_key());
         keys.map(|key| news::place_of_orphan(view, &key?)).flatten_ok().collect()
     }
 
-    /// The best that fits one datagram, if any does.
+    /// The best form of the revocation that fits one datagram, if any does.
     fn best_form(&self, view: &View, key: &Key, max_bytes: usize) -> Result<Vec<u8>, Error> {
         let rank =
             |packed: &PackedRevocation| (packed.bytes.len() > sealing::room_in(max_bytes), packed.rank());
@@ -103,8 +104,9 @@ impl Device {
         Ok(best.ok_or(CallerError::NotRevoked(*key))?.bytes)
     }
 
-    /// What to broadcast. A short form names one enrollment, and a hearer may know the key by another, so sometimes it
-    /// `goes_whole`. Pieces never take the place of a single datagram, which is likelier to arrive, and which 0.2.0 can read.
+    /// The forms to broadcast. A short form names one enrollment, and a receiver may know the key by another, so the
+    /// revocation sometimes `goes_whole`. Pieces never take the place of a single datagram, which is likelier to
+    /// arrive, and which release 0.2.0 can read.
     fn forms_to_repeat(
         &self,
         view: &View,
@@ -148,7 +150,7 @@ impl Device {
 
     fn hear_or_keep(&self, bytes: Vec<u8>) -> Result<Heard, Error> {
         self.hear_opened(bytes.clone()).inspect_err(|error| {
-            // A full disk has had the revocation itself kept.
+            // If the disk is only full, the revocation itself has been kept already.
             if matches!(error, Error::Disk(DiskError::Damaged(_) | DiskError::Io(_))) {
                 self.0.ledger.keep_packed(crate::revocations::Origin::Datagram, &bytes);
             }
@@ -194,8 +196,8 @@ impl Device {
         }
     }
 
-    /// A second sponsor can bring a cut-off key back, as in a handover. A signer that is not trusted may be a revoked thief,
-    /// and gets only the room that it would have by calling.
+    /// Takes the revocation of a cut-off key, since a second sponsor can bring that key back, as in a handover. A
+    /// signer that is not trusted may be a revoked thief, and gets only the room that it would get by calling.
     fn hear_orphan(&self, key: Key, revocation: &Fact, is_signer_trusted: bool) -> Result<Heard, Error> {
         let (ledger, facts) = (&self.0.ledger, std::slice::from_ref(revocation));
         let taken = match is_signer_trusted {

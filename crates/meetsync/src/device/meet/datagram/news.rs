@@ -25,7 +25,7 @@ pub struct News {
     pub places: Vec<Subtree>,
     /// The key whose revocation had come last at the previous turn.
     latest: Option<Key>,
-    /// So many places are shared down the tree.
+    /// This many places are shared down the tree.
     shared: usize,
 }
 
@@ -53,8 +53,9 @@ impl News {
         Ok(())
     }
 
-    /// A thief cannot push others out of the shared places, but a team has few of those while old revocations pour in.
-    /// So the latest stay too, and those that have not been sent at all share four times as many.
+    /// Drops the places that there is no room for. A thief cannot push others out of the shared places, but a team has
+    /// few of those while old revocations pour in. So the latest revocations stay too, and those that have never been
+    /// sent share four times as many places.
     pub fn trim(&mut self, sending: impl Fn(&Key) -> Sending) {
         let sending = |place: &Subtree| place.last().map_or(Sending::Over, &sending);
         self.places.retain(|place| sending(place) != Sending::Over);
@@ -72,11 +73,11 @@ impl News {
     }
 }
 
-/// The place of a revoked admin or device that has no live enrollment here, though a hearer may hold one. It lies below the
-/// key's first sponsor, or else below the signer.
+/// The place in the tree of a revoked admin or device that has no live enrollment here, though a receiver may hold one.
+/// The place lies below the key's first sponsor, or else below the revocation's signer.
 ///
-/// It has one whoever signed, since a fallen admin's honest revocations cannot be told from her thief's. What a refused
-/// thief has planted has none, just as no meeting offers it.
+/// The key has a place whoever signed, since a revoked admin's honest revocations cannot be told from her thief's. A
+/// revocation that a refused thief has planted has no place, just as no meeting offers it.
 pub fn place_of_orphan(view: &View, key: &Key) -> Result<Option<Subtree>> {
     let is_subkey = view.has_more_enrollments_than(key, 0)? && !view.may_be_member(key)?;
     if is_subkey || !is_orphan_to_offer(view, key)? {

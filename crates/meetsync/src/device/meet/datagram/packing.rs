@@ -1,8 +1,9 @@
-//! Packs a revocation without the keys and consents that the receiver already has. `docs/protocol.md` has the
+//! Packs a revocation without the keys and consents that the receiver already has. `docs/protocol.md` describes the
 //! bytes.
 //!
-//! It names an enrollment instead of a key: a thief can give its key any number of sponsors, and the receiver
-//! would have to try each one's consent. Nothing that is unpacked is trusted until it has been verified.
+//! The packed form names an enrollment instead of a key. A thief can give its key any number of sponsors, and the
+//! receiver would otherwise have to try each one's consent. Nothing that is unpacked is trusted until it has been
+//! verified.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,8 +31,8 @@ pub struct PackedRevocation {
     names: Rank,
 }
 
-/// Of an enrollment: whether it is cut off, and where it lies in the log. Hearers are likeliest to hold the lowest,
-/// since one that is cut off no longer travels, and a thief's own are later.
+/// The rank of an enrollment: whether it is cut off, and where it lies in the log. Receivers are likeliest to hold the
+/// lowest, since a cut-off enrollment is no longer passed on, and a thief's own enrollments come later.
 type Rank = (bool, Position);
 
 const NAMES_NONE: Rank = (true, Position::MAX);
@@ -41,14 +42,14 @@ fn rank_of(view: &View, link: &EnrollmentLink) -> Result<Rank> {
 }
 
 impl PackedRevocation {
-    /// The lower travels better.
+    /// A form with a lower rank is likelier to be understood.
     pub fn rank(&self) -> (Rank, usize) {
         (self.names, self.bytes.len())
     }
 }
 
 pub enum UnpackOutcome {
-    /// With its key, and the form that it came in.
+    /// The revoked key, the revocation, and the form in which it came.
     Revocation(Key, Fact, PackedRevocation),
     UnknownEnrollment,
     Malformed,

@@ -1,15 +1,16 @@
 //! Cuts a packed revocation that is too long for a radio into pieces, and joins them again.
 //!
-//! The pieces follow from the bytes and their number, so those of different repeats and senders add up.
+//! The pieces depend only on the bytes and on the number of pieces. So a receiver can combine pieces from different
+//! repeats and senders.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::fact::limits::MAX_REVOCATION_BYTES;
 
 const FORM: u8 = 4;
-/// The form, the start of the whole's hash, the place and the count.
+/// A piece's header: the form, the start of the whole revocation's hash, the piece's index and the number of pieces.
 const HEADER_BYTES: usize = 7;
-/// More than one sender has timers, since it sends a piece of each in turn.
+/// This is more than the timers of one sender, which sends a piece of each revocation in turn.
 const MAX_UNFINISHED: usize = 2048;
 
 pub struct Piece<'a> {
@@ -50,7 +51,7 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// The last to get a piece comes last.
+/// The revocations of which some pieces have come. The one that last got a piece comes last.
 #[derive(Default)]
 pub struct Unfinished(VecDeque<(Whole, BTreeMap<u8, Vec<u8>>)>);
 
@@ -59,7 +60,7 @@ impl Unfinished {
     pub fn add(&mut self, Piece { of, place, bytes }: Piece) -> Option<Vec<u8>> {
         let known = self.0.iter().position(|(whole, _)| *whole == of).and_then(|at| self.0.remove(at));
         let mut pieces = known.map(|(_, pieces)| pieces).unwrap_or_default();
-        // It replaces an earlier one, which may have been a thief's.
+        // The piece replaces an earlier one, which may have been a thief's.
         pieces.insert(place, bytes.into());
         let joined = Vec::from_iter(pieces.values().flatten().copied());
         if pieces.len() == usize::from(of.count) && hash_of(&joined) == of.hash {

@@ -12,7 +12,7 @@ const OVERHEAD_BYTES: usize = NONCE_BYTES + 16;
 /// The largest revocation, behind the number of its form.
 const MAX_DATAGRAM_BYTES: usize = OVERHEAD_BYTES + 1 + MAX_REVOCATION_BYTES;
 
-/// How much a datagram of that size can say.
+/// How many bytes of payload a datagram of that size can carry.
 pub fn room_in(max_bytes: usize) -> usize {
     max_bytes.saturating_sub(OVERHEAD_BYTES)
 }

@@ -10,13 +10,14 @@ use crate::fact::{Consent, Key};
 use crate::store::Subtree;
 use crate::trust::{Grant, Trust};
 
-/// Two stolen admins can make up any number of chains, and each would have a device sign everything once more. So a
-/// chain counts only if fewer than this many earlier ones, cut off or not, branch off as near to the key or nearer.
+/// Two stolen admins can make up any number of chains, and each chain would make a device sign everything once more. So
+/// a chain counts only if fewer than this many earlier chains, cut off or not, branch off as near to the key or nearer.
 /// Thieves further up then cannot crowd out a handover below them. Chains as an admin come first, so by promoting a
-/// device they can use this number up twice.
+/// device the thieves can use this number up twice.
 ///
-/// A chain gives its turn back when it is cut off, if the key itself or a root chose the successor: the first has
-/// consented to each of its sponsors, and no allowance bounds the second anyway. So honest admins can rotate for ever.
+/// A chain stops counting against this number when it is cut off, if the key itself or a root chose the successor. The
+/// key has consented to each of its sponsors, and no allowance bounds a root anyway. So honest admins can rotate for
+/// ever.
 const MAX_CHAINS_FOLLOWED: usize = 16;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS_OF_A_CHAIN: usize = 256;
@@ -30,8 +31,9 @@ pub struct Chains {
 
 #[cfg(feature = "internals")]
 impl crate::Device {
-    /// Whether the caches show a single enrollment of its key, and not an admin's. Then there is no handover to follow,
-    /// no bulletin to sign, and no revoked device's earlier key to pass on. It reads nothing.
+    /// Whether the caches show a single enrollment of the device's key, which is not an admin's. Then there is no
+    /// handover to follow, no bulletin to sign, and no revoked device's earlier key to pass on. This reads nothing from
+    /// the disk.
     #[doc(hidden)]
     pub fn signs_nothing_unasked(&self) -> bool {
         let find = || self.store().view()?.sole_live_enrollment(&self.key());
@@ -44,7 +46,7 @@ impl Chains {
     pub fn of(trust: &Trust, key: &Key) -> Result<Self, Error> {
         let mut counted = Vec::<(bool, Vec<Grant>)>::new();
         let (mut places, mut ends) = (HashMap::<Subtree, usize>::new(), HashSet::<Vec<Key>>::new());
-        // For each turn that is used up, how many of the nearest keys its chain shares with an earlier one.
+        // For each chain that counts against the cap: how many of the nearest keys it shares with an earlier chain.
         let mut turns = Vec::new();
         for grant in trust.all_grants(key)? {
             let grant = grant?;

@@ -1,8 +1,6 @@
-//! The fact by which a key consents to a successor. It spreads like any other fact, so nobody has to carry
-//! it.
+//! The fact by which a key consents to a successor. It spreads like any other fact, so nobody has to carry it.
 //!
-//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward
-//! it.
+//! The trust rules do not know this kind of fact. So it changes no verdict, and earlier releases forward it.
 
 use itertools::Itertools;
 

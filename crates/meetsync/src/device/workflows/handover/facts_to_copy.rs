@@ -1,4 +1,4 @@
-//! Collects the facts that a key has signed and that should be signed again under a new chain. Nothing is selected:
+//! Collects the facts that a key has signed and that should be signed again under a new chain. All are copied, since
 //! any earlier roster can come back into force in a conflict, and any edit can raise a flag.
 
 use std::cmp::Reverse;
@@ -25,7 +25,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Of an allowance, once it is signed.
+    /// The most that the fact counts against an allowance, once it is signed.
     pub fn cost_at_most(&self) -> u64 {
         let body = match &self.body {
             Body::Roster(roster) => roster.team.as_str().len() + size_of_val(&roster.members[..]),
@@ -45,13 +45,14 @@ pub struct FactsToCopy {
     held: HashMap<Subtree, Vec<Enrollment>>,
     /// Each team's distinct rosters, highest version first.
     pub rosters: BTreeMap<Scope, Vec<Listing>>,
-    /// Its distinct edits. One without a roster of its version is a thief's, and would speak of somebody else's.
+    /// The key's distinct edits. An edit without a roster of its version is a thief's, and would be taken to describe
+    /// somebody else's roster.
     edits: Vec<Position>,
     /// The hash of each edit, by the chain under which it is signed.
     edited: HashSet<(Subtree, blake3::Hash)>,
-    /// Its first word on the [earlier keys](earlier_keys) of each key that it has enrolled.
+    /// The first [key history](earlier_keys) that the key has signed for each key that it has enrolled.
     moves: HashMap<Key, (Position, Fact)>,
-    /// The keys that have such a word, by the chain of each.
+    /// The keys that have such a history, by the chain under which it is signed.
     moved: HashSet<(Subtree, Key)>,
     /// The revocations that it has signed notices of, and those of the admins and devices that it has enrolled or
     /// that its rosters list. A revoked key stays behind, so its revocation would stop travelling once the old
@@ -172,8 +173,8 @@ impl FactsToCopy {
         Ok(())
     }
 
-    /// The word on the earlier keys of `key`, to go with its enrollment under `grant`, unless `signer` has one there.
-    /// A false one is left behind, since it would count against the signer's own.
+    /// The key history of `key`, to go with its enrollment under `grant`, unless `signer` has signed one there. A false
+    /// history is not copied, since it would count against the signer's own.
     pub fn word_on_move(&self, trust: &Trust, key: Key, grant: &Grant, signer: &Self) -> Option<Draft> {
         let (_, word) = self.moves.get(&key).filter(|_| !signer.moved.contains(&(grant.subtree(), key)))?;
         earlier_keys::is_true(trust, word).then(|| Draft {

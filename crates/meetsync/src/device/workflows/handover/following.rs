@@ -1,5 +1,5 @@
-//! What a key below a leaver signs again under its new chain: by itself while the old one is live, and only on a
-//! person's word once that is cut off.
+//! What a key below a leaver signs again under its new chain. The device signs by itself while the old chain is live,
+//! and only with a person's approval once that chain is cut off.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -90,8 +90,9 @@ impl Device {
     }
 
     /// Tells a compaction which cut-off facts a late copy may yet need: this device's own, and the rosters and edits of
-    /// its teams. It needs none unless one is due, or the device has no live chain, or loses one meanwhile, or the chain
-    /// of a successor may yet arrive. The consents on its chains show the last case to the next compaction.
+    /// its teams. None are needed unless a late copy is due, or the device has no live chain, or it loses one
+    /// meanwhile, or the chain of a successor may yet arrive. The consents on its chains show the last case to the next
+    /// compaction.
     pub(in crate::device) fn needed_for_late_copy(&self) -> Result<impl Fn(&Fact) -> bool + Sync, Error> {
         let trust = self.trust()?;
         let chains = Chains::of(&trust, &self.key())?;
@@ -139,7 +140,7 @@ impl Device {
         Ok(drafted)
     }
 
-    /// It is under one chain, since the device then follows with any others.
+    /// Drafts a late copy under one chain only, since the device then follows the other chains by itself.
     fn draft_late_copy(&self, trust: &Trust) -> Result<Option<LateCopy>, Error> {
         let (own, chains) = (self.key(), Chains::of(trust, &self.key())?);
         for grants in self.chains_to_follow(trust, &chains)? {

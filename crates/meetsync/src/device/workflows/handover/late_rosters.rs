@@ -13,7 +13,7 @@ use crate::fact::{Body, Change, FactId, Key, Roster, RosterEdit, Scope};
 use crate::history::Membership;
 use crate::trust::{Grant, Trust};
 
-/// A team of whose cut-off rosters or edits some have yet to be made up for.
+/// A team with cut-off rosters or edits that have yet to be recovered.
 pub struct LateTeam {
     via: FactId,
     latest: Roster,
@@ -36,7 +36,8 @@ impl Device {
             originals.rosters.iter().flat_map(|(team, all)| all.iter().map(move |one| (team, one.version)));
         let lists = versions.counts();
         for draft in drafts.drain(..) {
-            // A version with two lists of hers is withdrawn. Without the dropped, the two might be one and in force.
+            // A version for which this admin signed two lists is withdrawn. Without the dropped members the two lists
+            // might be equal, and so come into force.
             if let Body::Roster(Roster { team, version, .. }) = &draft.body
                 && (lists[&(team, *version)] > 1 || trust.has_live_version(team, *version)?)
             {
@@ -54,7 +55,8 @@ impl Device {
                 && !trust.has_signed_version(&self.key(), team, latest.version)?;
             if is_displaced || drafted.contains_key(team) {
                 let next_version = match self.next_version(trust, team) {
-                    // A thief's roster is above all, so this team waits for its revocation.
+                    // A thief's roster has a higher version than any other could have, so this team waits for the
+                    // thief's revocation.
                     Err(Error::Caller(CallerError::NoNextVersion)) => continue,
                     version => version?.max(latest.version.saturating_add(1)),
                 };

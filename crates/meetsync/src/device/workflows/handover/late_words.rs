@@ -1,5 +1,5 @@
-//! Finds the leaver's words on [earlier keys](earlier_keys) that a successor has yet to copy. One can come after the
-//! enrollment that it belongs to was taken over.
+//! Finds the leaver's [key histories](earlier_keys) that a successor has yet to copy. A history can arrive after the
+//! enrollment to which it belongs was taken over.
 
 use std::collections::HashMap;
 
@@ -14,7 +14,7 @@ use crate::store::Subtree;
 use crate::trust::Trust;
 
 impl Device {
-    /// The keys that were taken over from `leaver` without its word on the keys that their devices had before.
+    /// The keys that were taken over from `leaver` without the key histories that the leaver signed for them.
     #[doc(hidden)]
     pub fn taken_over_without_word(&self, leaver: &Key) -> Result<Vec<Key>, Error> {
         let trust = self.trust()?;
@@ -46,7 +46,7 @@ impl Device {
     }
 }
 
-/// The first word on each key to have come under any of `chains`, which is the one that is copied.
+/// For each key, the first key history to have arrived under any of `chains`. That is the one that is copied.
 fn first_words(trust: &Trust, chains: &[Subtree]) -> Result<HashMap<Key, Fact>, Error> {
     let (mut found, mut words) = (Vec::new(), HashMap::new());
     for (chain, kind) in chains.iter().cartesian_product(Word::KINDS) {

@@ -30,8 +30,9 @@ use facts_to_copy::{Draft, FactsToCopy};
 pub use plan::{DisputedMember, HandedEdit, HandedEnrollment, MemberDecision, Takeover};
 
 const FACTS_PER_COMMIT: usize = 1024;
-/// A leaver may have signed this many notices, further enrollments of a key and further lists of a version. Nobody would
-/// read more, and a stolen leaver could have its flood copied, and so outlast it.
+/// A leaver may have signed this many notices, further enrollments of a key and further lists of a version. Nobody
+/// would read more, and the thief of a leaver's key could otherwise have a flood copied, which would then outlast the
+/// revocation.
 const MAX_UNUSUAL: usize = 4096;
 
 /// What a plan would sign, with the [`Takeover`]'s fields that do not follow from that.
@@ -159,7 +160,7 @@ impl Device {
         if grants.is_empty() || *leaver == own || !context.verdict(leaver, None)?.value {
             return Err(Error::Caller(CallerError::NotEntitled));
         }
-        // What it does not keep would be missing from the plan, and be lost with the leaver.
+        // The facts that this device does not keep would be missing from the plan, and be lost with the leaver.
         if context.staleness_below(leaver)? == Some(Staleness::NotKept) {
             return Err(Error::Stale(Staleness::NotKept));
         }
@@ -195,7 +196,7 @@ impl Device {
             };
             if let Some((team, version)) = version.filter(|(_, version)| *version > self.highest_to_follow())
             {
-                // With two lists of the leaver's own it can never be in force, so nothing is lost with it.
+                // A version for which the leaver signed two lists can never be in force, so nothing is lost with it.
                 if theirs.rosters[&team].iter().filter(|one| one.version == version).count() > 1 {
                     continue;
                 }
@@ -207,7 +208,7 @@ impl Device {
                 Body::Enrollment(one) => {
                     keys_with_news.extend(is_new.then_some(one.key));
                     taken.extend((is_new && ours.has_enrolled(&one.key)).then_some(one.key));
-                    // The word may have come only after the enrollment was copied.
+                    // The key history may have come only after the enrollment was copied.
                     if (is_new || is_held)
                         && moved.insert(one.key)
                         && let Some(word) = theirs.word_on_move(trust, one.key, grant, &ours)
@@ -296,7 +297,7 @@ fn permits(grant: &Grant, body: &Body) -> bool {
     }
 }
 
-/// Of a roster, or of an edit.
+/// The team and the version of a roster or of an edit.
 fn team_and_version(body: &Body) -> Option<(Scope, u64)> {
     match body {
         Body::Roster(roster) => Some((roster.team.clone(), roster.version)),
