@@ -908,12 +908,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8901](bug-8901-a-team-word-outlives-its-witnesss-later-word.md) | A team word outlived what its witness said later | fixed |
 | [8902](bug-8902-a-full-subtree-stops-teams-with-many-admins.md) | A subtree that is full at the witness stopped every team with over 256 admins | fixed |
 | [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
-| [9000](bug-9000-a-partial-device-fetches-from-a-full-subtree.md) | A partial device fetches other scopes' revoked subkeys from a full subtree | open (stall) |
+| [9000](bug-9000-a-partial-device-fetches-from-a-full-subtree.md) | A partial device fetches other scopes' revoked subkeys from a full subtree | fixed |
 | [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | open (stall) |
 | [9600](bug-9600-a-worker-drops-facts-and-answers-go-on.md) | A worker dropped facts unread, and old agreements went on answering | fixed |
 | [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
 | [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
 | [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
+| [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
 
 <!-- to here -->

@@ -1,6 +1,6 @@
 # Bug 13: a revocation stayed behind if its key had no live enrollment
 
-Status: open (wrong yes). **A revoked key that is enrolled again.** When a key and its sponsor are both revoked, devices pass the key's revocation on only within a bound. A thief who signs thousands of revocations can exceed that bound, and `compact` can drop such revocations after a whole region was revoked. If another admin then enrolls the key again, devices that lack its revocation trust it. That ends once the new enrollment reaches a device that holds the revocation: in a model of 40,000 devices, 99% refuse the key within 5 to 7 hours. To be sure at once, revoke the key again on its new sponsor's device.
+Status: open (wrong yes). **A revoked key that is enrolled again.** When a key and its sponsor are both revoked, devices no longer need the key's revocation, and pass on only a limited number of such revocations. A thief who signs thousands of revocations can exceed that number, and `compact` can drop such revocations after a whole region was revoked. If another admin then enrolls the key again, devices that lack its revocation trust it. That ends once the new enrollment reaches a device that holds the revocation: in a model of 40,000 devices, 99% refuse the key within 5 to 7 hours. To be sure at once, revoke the key again on its new sponsor's device.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 

@@ -1,6 +1,6 @@
 # Bug 4421: a whole device denies a listed member's subkey
 
-Status: open (wrong answer). **A key that is both a member's subkey and enrolled in another way.** A device that holds only the other enrollment denies the key for the member's team, where it should refuse to answer. That lasts until the subkey's enrollment arrives, which a flood in that team can prevent. Give each subkey a fresh key, and revoke the key that signs the flood.
+Status: open (wrong answer). **A key that is both a member's subkey and enrolled in another way.** A device that holds only the other enrollment answers no for that key in the member's team, where it should say that it is stale. That lasts until the subkey's enrollment arrives, which a flood in that team can prevent. Give each subkey a fresh key, and revoke the key that signs the flood.
 
 **Found by** an independent check of the fix of bug 4201. **Open.** No fix of that bug bred it.
 

@@ -1,6 +1,6 @@
 # Bug 481: a revoked thief plants thousands of revocations
 
-Status: open (wrong yes). **Over 64 revocations from a device that is itself cut off.** A revoked admin, or a device below her, may still hand in revocations of keys below her. The device that takes them obeys all of them, but passes on only the first 64. If another admin enrolls one of the other keys again, other devices trust it. This ends, and is cured, like any other revoked key that is enrolled again.
+Status: open (wrong yes). **Over 64 revocations from a device that is itself cut off.** A revoked admin, or a device below her, may still call another device and give it revocations of keys below her. That device obeys all of them, but passes on only the first 64. If another admin enrolls one of the other keys again, other devices trust it. This ends, and is cured, like any other revoked key that is enrolled again.
 
 **Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
 

@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: open (wrong yes). **A meeting that is cut before all revocations have crossed.** A device normally learns early in a meeting which of its peer's revocations are still to come, and refuses those keys. That warning is missing if the link drops within about two round trips and 5 KB after the handshake. It is incomplete if the peer has over 256 revoked keys below it, from more than eight sponsors. The device then goes on trusting keys whose revocations did not cross. Let the two devices meet again until the meeting is complete.
+Status: open (wrong yes). **A meeting that is cut before all revocations have crossed.** Early in a long meeting, a peer sends a list of the revocations that are still to come, and the device stops saying yes for those keys. That list is missing if the link drops within about two round trips and 5 KB after the handshake. It is incomplete if over 256 keys below the peer are revoked, and more than eight different sponsors had enrolled them. The device then goes on trusting keys whose revocations did not cross. Let the two devices meet again until the meeting is complete.
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 
