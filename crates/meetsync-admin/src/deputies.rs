@@ -1,4 +1,4 @@
-//! Which coordinators have no standing deputy, so that their regions would fall with them.
+//! Which coordinators have no standing deputy, so that revoking them would cut off their regions.
 
 use std::collections::HashSet;
 

@@ -116,7 +116,7 @@ impl HandoverProgress {
 
     /// The same as far as this device has heard, however long ago.
     pub fn looks_complete(&self) -> bool {
-        // For any demoted key but a subkey of the leaver's own, a sponsor falls or is waited for.
+        // For any demoted key but a subkey of the leaver's own, a sponsor loses trust or is waited for.
         let Preview { falling, teams, exact, .. } = &self.preview;
         *exact
             && falling.admins + falling.devices + falling.subkeys == self.own_subkeys
@@ -266,7 +266,8 @@ impl Look<'_> {
                 continue;
             }
             self.found.preview.teams += 1;
-            // If a higher version comes out of conflict, the one in force need not fall at all.
+            // If a higher version comes out of conflict, it can replace the roster in force even though that roster
+            // stays live.
             if let Some(roster) = &before
                 && after.as_ref().is_none_or(|after| after.version <= roster.version)
             {
@@ -354,7 +355,7 @@ impl Look<'_> {
         self.note_as_not_copied(*key, sponsor)
     }
 
-    /// An allowance holds for one chain, so a raise that came after the copy would fall.
+    /// An allowance holds for one chain, so a raise that came after the copy would be cut off.
     fn note_if_raise_falls(&mut self, falling: &Enrollment, sponsor: &Key) -> Result<()> {
         let Enrollment { key, role, allowance_mb, .. } = falling;
         if *allowance_mb == 0 || *role == Role::Subkey || !self.after.looks_trusted(key)? {
@@ -383,7 +384,7 @@ impl Look<'_> {
             return Ok(());
         }
         let best = match self.before.all_grants(&key)?.exactly_one() {
-            // That is the one which falls.
+            // That is the one which would be cut off.
             Ok(only) => Some(only?),
             Err(_) if self.after.looks_trusted(&key)? => {
                 self.found.preview.surviving += 1;

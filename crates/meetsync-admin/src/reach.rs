@@ -124,7 +124,8 @@ pub fn cut_off(device: &Device, team: &Scope) -> Result<Vec<Key>, Error> {
     not_rescued(device, &inspector, fallen, &enrolled)
 }
 
-/// Those of `fallen` that have signed for no trusted key among `others`. A label proves nothing: two can have the same.
+/// Those of the keys that have lost trust which have signed for no trusted key among `others`. A label proves nothing,
+/// since two keys can have the same.
 fn not_rescued(
     device: &Device,
     inspector: &Inspector,
@@ -140,7 +141,7 @@ fn not_rescued(
     Ok(fallen)
 }
 
-/// Those on a team's roster or enrolled in it. The roster may have fallen with the revoked key.
+/// The keys on a team's roster or enrolled in the team. The roster may have been cut off by the revocation.
 fn teammates(inspector: &Inspector, team: &Scope) -> Result<Vec<Key>, Error> {
     let enrolled = match team {
         team if *team == Scope::ALL => inspector.roots().to_vec(),

@@ -47,7 +47,7 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     let (was_listed, was_dropped, may_be_dropped) = match is_in_force && trust.looks_trusted(&old)? {
         true => (true, false, false),
         false => match removal(device, &held, &trust, &team, old, new)? {
-            // Such a device is stale, and so signs only on a person's word that it may have missed a roster.
+            // Such a device is stale, and so signs only if a person accepts that it may have missed a roster.
             Lookup::Absent(_) | Lookup::Unknown(Gap::NotCaughtUp) => (had_place, false, false),
             Lookup::Found => (false, true, false),
             Lookup::Unknown(_) => (false, false, had_place),

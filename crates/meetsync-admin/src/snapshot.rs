@@ -16,7 +16,7 @@ pub struct SnapshotInfo {
     pub charter: Fact,
     /// The device that signed that the snapshot holds all that it had, if any did.
     pub vouched_by: Option<Key>,
-    /// The keys whose word that device only repeated.
+    /// The keys from which alone that device had its knowledge.
     pub repeats: Vec<Key>,
 }
 

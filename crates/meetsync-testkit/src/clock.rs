@@ -54,7 +54,8 @@ impl Clock for VirtualClock {
         Some(Vec::new())
     }
 
-    /// It stands for a memory that can be read and takes no write, so that the disks alone must void a note at rest.
+    /// It stands for a memory that can be read and takes no write, so that the disks alone must void the saved
+    /// agreements.
     fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
         false
     }

@@ -27,7 +27,7 @@ pub struct Sample<T> {
 }
 
 impl<T> Sample<T> {
-    /// For a stream of at `most` so many.
+    /// A sample of a stream that has at `most` that many items.
     pub fn of(most: usize) -> Self {
         Self { items: Vec::new(), step: most.div_ceil(SAMPLE).max(1), offered: 0 }
     }
@@ -38,7 +38,7 @@ impl<T> Sample<T> {
     }
 }
 
-/// Checks that the index has `listed`, and sums, exactly the live facts and the marks.
+/// Checks that the index has `listed`, and sums, exactly the live facts and the revocation markers.
 pub fn index(
     view: &View,
     listed: &Counts,

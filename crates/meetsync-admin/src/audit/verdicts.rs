@@ -67,7 +67,8 @@ impl KnownKey<'_> {
 
 pub struct Verdicts<'a> {
     pub trusted_keys: u64,
-    /// Of a mark for each root, and each chain and role of a live enrollment, whose key is revoked.
+    /// The totals of the revocation markers. There is one for each revoked root, and for each chain and role of a
+    /// revoked key's live enrollments.
     pub marks: Totals,
     /// Of every key that was ever more than a subkey, and of a sample of the rest. They are in order.
     pub standings: Vec<(Key, Standing)>,

@@ -46,7 +46,7 @@ pub struct Tally {
     tops: Vec<Top>,
     /// By the start of an enrollment's id, or of a root's key.
     places: HashMap<Name, u32>,
-    /// By the position of its card, which is how most records name their authors.
+    /// By the position of the key's signer summary, which is how most records name their authors.
     cards: HashMap<Position, u32>,
 }
 

@@ -111,12 +111,12 @@ impl Client {
         self.post("/v1/compaction", ())
     }
 
-    /// Gives the operator's word that the device has forgotten no revocation.
+    /// Declares, on the operator's behalf, that the device has forgotten no revocation.
     pub fn declare_current(&mut self) -> Result<()> {
         self.post::<serde::de::IgnoredAny>("/v1/declare-current", ()).map(drop)
     }
 
-    /// Gives the operator's word that the device has again been given the revocations that it dropped.
+    /// Declares, on the operator's behalf, that the device has again been given the revocations that it dropped.
     pub fn declare_handed_in_again(&mut self) -> Result<()> {
         self.post::<serde::de::IgnoredAny>("/v1/declare-handed-in-again", ()).map(drop)
     }

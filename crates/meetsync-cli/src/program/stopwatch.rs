@@ -21,7 +21,7 @@ use tracing_subscriber::registry::LookupSpan;
 
 /// A flood of revocations makes hundreds of commits. The line then lacks the later ones.
 const MOST_IN_FORCE: usize = 32;
-/// A worker that starts later than so many wake-ups of its meeting's thread is timed from its own start.
+/// A worker that starts later than this many wake-ups of its meeting's thread is timed from its own start.
 const WAKES_KEPT: usize = 64;
 /// A shorter wait found its bytes there already, so the link was not what held the thread up.
 const LEAST_SLEEP_US: u64 = 100;
@@ -48,7 +48,7 @@ struct Meeting {
     wakes: VecDeque<Stretch>,
 }
 
-/// A thread's time since it last slept for want of work.
+/// A thread's time since it last slept for lack of work.
 #[derive(Clone, Copy, Default)]
 struct Stretch {
     began: u64,
@@ -196,7 +196,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for Stopwatch {
         let Some(meeting) = span.extensions_mut().remove::<Arc<Mutex<Meeting>>>() else { return };
         let line = serde_json::to_string(&meeting.lock().timing).expect("it is plain data") + "\n";
         let file = File::options().create(true).append(true).open(&self.file);
-        // A meeting does not fail for want of its timing.
+        // A meeting does not fail because its timing cannot be written.
         _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
     }
 }

@@ -41,9 +41,9 @@ pub fn use_process_memory(memory: Arc<dyn ProcessMemory>) {
     MARK.get_or_init(|| Arc::new(ProcessMark::new(AppsMemory(memory))));
 }
 
-/// Takes a person's word that the folder which `never_restored` last named is out of use for good, and so ends the error
-/// `FormerFolder`. Give the `settings` with which the device is to be opened. **Revocations that only that folder has are
-/// forgotten.** Never open the device with that folder again.
+/// Records a person's statement that the folder which `never_restored` last named is out of use for good, and so ends
+/// the error `FormerFolder`. Give the `settings` with which the device is to be opened. **Revocations that only that
+/// folder has are forgotten.** Never open the device with that folder again.
 #[uniffi::export(default(settings = None))]
 pub fn abandon_former_folder(folder: String, settings: Option<Settings>) -> Result<()> {
     let place = never_restored(&settings).filter(|place| !place.is_empty()).map(Path::new);
@@ -52,8 +52,8 @@ pub fn abandon_former_folder(folder: String, settings: Option<Settings>) -> Resu
 }
 
 pub(super) fn platform(folder: &str, settings: &Option<Settings>) -> Result<Platform> {
-    // Android restores files, which the seals notice, and never an image. For iOS nobody has shown that, and Apple does not
-    // guarantee that a folder stays out of backups. See journal/bugs/bug-6100-backups-on-ios.md.
+    // Android restores files, which the folder stamps reveal, and never an image. For iOS nobody has shown that, and
+    // Apple does not guarantee that a folder stays out of backups. See journal/bugs/bug-6100-backups-on-ios.md.
     let is_never_restored = cfg!(target_os = "android");
     let store = Path::new(folder);
     let platform = match never_restored(settings) {

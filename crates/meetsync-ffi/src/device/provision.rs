@@ -26,15 +26,15 @@ pub(super) fn reporting_to(progress: Option<Arc<dyn Progress>>) -> impl FnMut(u6
     }
 }
 
-/// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
-/// It counts as caught up only if a trusted device that had caught up signed the snapshot.
-/// If it fails or the app is killed, the folder counts as empty, so try again.
+/// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on that folder. The
+/// store counts as caught up only if a trusted device that had caught up signed the snapshot. If the call fails or the
+/// app is killed, the folder counts as empty, so try again.
 ///
 /// Give `fresh_key` if the folder is for a key that has never had one, as with `Device.join`, and never after a wipe.
-/// The device then takes the snapshot's word about its own chain, and needs no second witness if a key above it
-/// signed the snapshot after its enrollment.
-// `fresh_key` is off by default, since a wiped device that claimed it could take a thief's snapshot at its word. Its
-// gain was not measured. See journal/bugs/bug-17-coming-back.md.
+/// The device then believes what the snapshot says about its own chain. It needs no independent witness if a key above
+/// it signed the snapshot after its enrollment.
+// `fresh_key` is off by default, since a wiped device that claimed it could be misled by a thief's snapshot. Its gain
+// was not measured. See journal/bugs/bug-17-coming-back.md.
 #[uniffi::export(default(progress = None, settings = None, fresh_key = None))]
 pub fn provision(
     folder: String,
@@ -60,21 +60,23 @@ pub fn provision(
 
 #[uniffi::export]
 impl Device {
-    /// Takes the operator's word that this device has forgotten no revocation. It is for one that can meet no witness
-    /// that would do. **After a wipe or a restore that word may be false**, and revoked keys are trusted again.
+    /// Records the operator's statement that this device has forgotten no revocation. It is meant for a device that can
+    /// meet no suitable witness. **After a wipe or a restore that statement may be false**, and revoked keys are then
+    /// trusted again.
     pub fn declare_current(&self) -> Result<()> {
         Ok(self.inner()?.declare_current()?)
     }
 
-    /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
-    /// dropped, and every roster that it has missed. **If that word is false**, it trusts the keys whose revocations it
-    /// still lacks, and allows the members whose removals it still lacks.
+    /// Records the operator's statement that this device has again been given every revocation that a full or damaged
+    /// disk dropped, and every roster that it has missed. **If the statement is false**, the device trusts the keys
+    /// whose revocations it still lacks, and allows the members whose removals it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<()> {
         Ok(self.inner()?.declare_handed_in_again()?)
     }
 
-    /// Call it before deleting the folder, as for a `provision`. It throws while a sector of the store is unreadable,
-    /// which may come back with the only copy of a revocation. Delete the folder then only on a person's word.
+    /// Call this before deleting the folder, as for a `provision`. It throws while a sector of the store is unreadable,
+    /// since that sector may come back with the only copy of a revocation. In that case, delete the folder only if a
+    /// person says so.
     pub fn check_replaceable(&self) -> Result<()> {
         Ok(self.inner()?.check_replaceable()?)
     }

@@ -1,4 +1,4 @@
-//! Letting a key that is enrolled already take a second sponsor, which needs its owner's word.
+//! Letting a key that is enrolled already take a second sponsor, which needs its owner's approval.
 
 use std::sync::Arc;
 

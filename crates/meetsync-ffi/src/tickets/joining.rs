@@ -286,8 +286,8 @@ impl Device {
         Ok(self.inner()?.earlier_keys(key)?)
     }
 
-    /// The keys that the device with `key` is said to have taken since. If that device is stolen, revoke `key` and
-    /// then show these. Revoke one only on a person's word: the thief of `key` can have signed for anyone's.
+    /// The keys that the device with `key` is said to have taken since. If that device is stolen, revoke `key` and then
+    /// show these. Revoke one only if a person says so, since the thief of `key` can have signed for anyone's key.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys> {
         Ok(self.inner()?.later_keys(key)?)
     }

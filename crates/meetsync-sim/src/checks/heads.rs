@@ -67,7 +67,8 @@ impl Observer {
         !self.admins_by_heads(team, &Vec::from_iter(self.contacts.iter().map(|it| &**it))).is_empty()
     }
 
-    /// A device that is behind holds too little to find a subtree full, so it must take its witness's word for that.
+    /// A device that is behind holds too little to find a subtree full, so it must believe its witness's report of
+    /// that.
     pub(super) fn check_heads(&self, team: &Scope, contacts: &[&Contact]) -> Checked {
         for admin in self.admins_by_heads(team, contacts) {
             let has_room =

@@ -74,8 +74,9 @@ impl Observer {
         self.is_excluded_by(&self.maybe_doubted)
     }
 
-    /// Whether `why` asks for a second word on a key that needed none when it answered, since it lay on the device's own
-    /// chain. That chain has fallen since, and the device lives on under one without that key.
+    /// Whether `why` asks for an independent witness for a key that needed none when the device answered, since the key
+    /// lay on the device's own chain. That chain has since been cut off, and the device lives on under a chain without
+    /// that key.
     pub(super) fn has_left_branch(&self, why: &Staleness, given: &Given) -> bool {
         let Staleness::Unconfirmed { branch } = why else { return false };
         let has_fallen = |own: &[Key]| given.model.none_revoked(own) && !self.model.none_revoked(own);
@@ -190,7 +191,7 @@ impl Observer {
         };
         let is_crowded = || self.model.grants_of(enrollment.key).count() > 1 + self.caps.further_enrollments;
         let is_admin_of = |team| enrollment.role == Role::Admin && enrollment.scope.holds(team);
-        // A second sponsor may lie in the branch that an unconfirmed device doubts.
+        // A second sponsor may lie in the branch that is still unconfirmed on this device.
         let is_on_chain = |key| {
             key == enrollment.key
                 || self.model.grants_of(key).any(|grant| grant.above.contains(&enrollment.key))

@@ -51,7 +51,8 @@ pub enum Check {
     Allowance,
     /// However full a subtree is, a meeting brings the revocations of the keys that the device trusted.
     RevocationKeptOut,
-    /// The revocation of a trusted key stays out of force only if the home is full or a disk fails, and then no yes rests on that key.
+    /// The revocation of a trusted key stays out of force only if the write-ahead log is full or a disk fails, and then
+    /// no yes rests on that key.
     RevocationDeclined,
     /// No answer rests on a subtree or a disk that has no room for a roster, and only such a one is refused for that.
     Room,
@@ -67,12 +68,14 @@ pub enum Check {
     Rosters,
     /// A device answers only after meeting a witness, since it started and recently, and says truly when that was.
     Freshness,
-    /// A bulletin is signed only when due, and clears no key that its signer holds revoked or doubts. A yes has the date
-    /// of the latest that clears its key, and is refused exactly if a more recent one was demanded.
+    /// A bulletin is signed only when due, and clears no key that its signer holds revoked, has not confirmed, or
+    /// has an unstored revocation of. A yes has the date of the latest bulletin that clears its key, and is refused
+    /// exactly if a more recent one was demanded.
     Bulletins,
     /// No answer rests on something that the device lacks and its witnesses held.
     Agreement,
-    /// A device catches up only on all that a witness held, and doubts that branch until another confirms it.
+    /// A device catches up only on all that a witness held, and treats that witness's branch as unconfirmed until
+    /// another witness confirms it.
     CatchingUp,
     /// Nothing that a peer says makes a device refuse what it answered before.
     Lapse,

@@ -42,9 +42,11 @@ pub struct Contact {
     pub late_news: RefCell<Vec<Item>>,
     /// The peer has been heard, and it was fit to be a witness or it lies.
     pub counts: Cell<bool>,
-    /// The peer is in doubt, having caught up from this confirmed device alone. It keeps that fresh, but is no second word.
+    /// The peer is unconfirmed, having caught up from this confirmed device alone. It keeps this device fresh, but is
+    /// no independent witness.
     pub echoes: Cell<bool>,
-    /// The peer has lost its store too, and says that its second copy is whole. That may be a second word.
+    /// The peer has lost its store too, and says that its second copy is whole. That may make it an independent
+    /// witness.
     pub remembers: Cell<bool>,
     /// The device has reported it as complete, and its honest peer as a witness.
     pub is_whole: Cell<bool>,

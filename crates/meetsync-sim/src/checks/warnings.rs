@@ -24,7 +24,8 @@ impl Observer {
             && self.contacts.iter().any(|it| it.warnings.borrow().lack_roster(&self.model, question))
     }
 
-    /// Whether a peer's word since the start has ended an answer. One that lacks a roster ends only its own earlier word.
+    /// Whether a peer's warning since the start has ended an answer. A peer that lacks a roster ends only its own
+    /// earlier agreements.
     pub(super) fn is_warned(&self, question: &Question, why: &Staleness) -> bool {
         let Staleness::NotAgreed { subtree } = why else { return false };
         self.contacts.iter().any(|contact| {

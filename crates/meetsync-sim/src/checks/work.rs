@@ -1,4 +1,4 @@
-//! Work is paid for in bytes. The prices are the same however much a device holds.
+//! A device's work must be in proportion to the bytes that cross. The rates are the same however much a device holds.
 
 use meetsync::platform::work::{self, Work};
 
@@ -42,7 +42,7 @@ impl Observer {
             done: Work { reads, signatures },
             credited,
         } = budget;
-        // A meeting first tries again what waits in the home.
+        // A meeting first tries again what waits in the write-ahead log.
         let of_home = SIGNATURES_IN_REVOCATION * *from_home;
         ensure!(
             Work,

@@ -67,7 +67,7 @@ impl Record {
             answer.value
         );
         if has_fallen {
-            // No fact can undo this, so its witness may have fallen since.
+            // No fact can undo this, so its witness may since have been revoked or cut off.
             let has_met = self.recent_meetings(self.terms.period, time).next().is_some();
             promise!(self, NoStaleTrust, has_met, "answers, and has met no witness for the period");
             return Ok(());
@@ -134,7 +134,7 @@ impl Record {
         Ok(())
     }
 
-    /// The roster in force has a signer of whose fall its witnesses did not all know.
+    /// The roster in force has a signer that is revoked or cut off, and not all the witnesses knew that.
     fn check_signers(&self, team: &Scope, witnesses: &[&Met]) -> Kept {
         let Some((version, _)) = self.held.roster(team) else { return Ok(()) };
         let is_in_force =
@@ -197,7 +197,8 @@ impl Record {
         met.may_count.get() && self.held.grants_of(self.key()).any(|grant| grant.above.contains(&met.peer))
     }
 
-    /// Whether a key above it has told it of all the revoked admins and devices. Until then no other's word counts.
+    /// Whether a key above the device has told it of all the revoked admins and devices. Until then no other witness
+    /// counts.
     fn is_briefed(&self) -> bool {
         let held = &self.held;
         self.meetings.iter().filter(|met| self.is_above(met)).any(|met| {

@@ -57,7 +57,7 @@ impl Record {
     }
 }
 
-/// An enrollment pays for its key's revocation in advance.
+/// An enrollment is charged in advance for its key's revocation.
 fn cost(fact: &Fact) -> u64 {
     (fact.bytes().len() + fact.as_enrollment().map_or(0, |_| USUAL_REVOCATION_BYTES)) as u64
 }

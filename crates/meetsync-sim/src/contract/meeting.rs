@@ -37,7 +37,7 @@ pub(super) struct Met {
     pub is_whole: Cell<bool>,
     /// It has reported it as complete, whatever trouble the peer has had.
     pub is_complete: Cell<bool>,
-    /// The peer lies, and has taken back some of its word.
+    /// The peer lies, and has taken back some of what it vouched for.
     pub is_recanted: Cell<bool>,
     /// The device has reported a refusal, or a fault of its disk.
     is_refused: Cell<bool>,

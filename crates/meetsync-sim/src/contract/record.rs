@@ -47,7 +47,7 @@ pub enum Harm {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct DiskState {
     pub is_short_of_room: bool,
-    /// How many reads and writes have failed, other than for want of room.
+    /// How many reads and writes have failed, other than for lack of room.
     pub failures: u64,
     pub has_failed_write: bool,
     /// Grows with those, and whenever the room changes.
@@ -209,7 +209,8 @@ impl Record {
         self.has_dropped_names = true;
     }
 
-    /// A key above it has said that it has fallen. That key could revoke it, so its word may end the answers so far.
+    /// A key above the device has said that the device is revoked or cut off. That key could revoke it, so the claim
+    /// may end the answers so far.
     pub fn disowned(&mut self) {
         self.recorder.count("refused without proof by a key above");
         self.upsets += 1;

@@ -26,7 +26,7 @@ pub(super) struct Given {
 
 pub struct Witness {
     pub key: Key,
-    /// The keys whose word it has only passed on.
+    /// The keys whose knowledge it has only passed on.
     pub repeats: Vec<Key>,
 }
 
@@ -124,7 +124,8 @@ impl Record {
             .any(|chain| self.has_reached(level, &chain))
     }
 
-    /// Whether it wants a second word on a branch, and the key lies outside that too, but only in full subtrees.
+    /// Whether the device wants an independent witness for a branch, and the key also lies outside that branch, but
+    /// only in full subtrees.
     fn are_other_chains_full(&self, question: &Question, error: &Error) -> bool {
         let (Some(key), Error::Stale(Staleness::Unconfirmed { branch })) = (question.key(), error) else {
             return false;

@@ -77,7 +77,8 @@ impl Fleet {
         Ok(roster)
     }
 
-    /// Both hold a key's roster under one sponsor, who falls later. Only one has its lower roster under another.
+    /// Both devices hold a key's roster under one sponsor, who is revoked later. Only one has the key's lower roster
+    /// under another sponsor.
     fn signer_has_two_chains(&mut self, ahead: usize, behind: usize) -> Checked<Vec<Fact>> {
         let [higher, lower, fall] = self.generator.rosters_under_two_sponsors();
         self.nodes[behind].add(&higher)?;

@@ -32,7 +32,7 @@ impl Fleet {
         self.ask_for_dates_of(index, &[depot.key()])
     }
 
-    /// The first node may sign. A small home keeps only the names of some of the keys.
+    /// The first node may sign. A small write-ahead log keeps only the names of some of the keys.
     fn sign_after_a_full_disk(&mut self) -> Checked {
         let stolen = pick(&mut self.rng, &GENESIS.members[9..14]).clone();
         let (facts, node) = (self.generator.revocation(&stolen, None), &mut self.nodes[0]);

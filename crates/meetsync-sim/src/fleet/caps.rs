@@ -10,7 +10,7 @@ use crate::machine::one_in;
 /// A new cap goes in the last list. Each of those has a stream of its own, so every seed keeps its other draws.
 pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
     let (mut draw, usual) = (|usual| if one_in(rng, 4) { usual } else { rng.usize(1..=4) }, Caps::default());
-    // The judges excuse an orphan that has no room, so most seeds keep those rooms whole.
+    // The judges excuse an unattached revocation that has no room, so most seeds keep those rooms whole.
     let has_small_rooms = one_in(&mut stream(seed, 0, "rooms"), 4);
     macro_rules! caps {
         ({ $($first:tt)* } $(if $applies:tt { $($name:ident in $range:expr,)* })*) => {

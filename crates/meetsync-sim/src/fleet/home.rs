@@ -1,4 +1,5 @@
-//! Faults that aim at the home. Its files are nearly all zeros, so those that are drawn blindly seldom hit a record.
+//! Faults that aim at the write-ahead log. Its files are nearly all zeros, so those that are drawn blindly seldom hit a
+//! record.
 
 use std::io::ErrorKind;
 
@@ -25,7 +26,8 @@ pub const TROUBLES: &[Event] = &[
     Fleet::restart,
 ];
 
-/// Half the homes are small. Only a disk that tells when a file was made has its seals renewed. The others are like Android's.
+/// Half the write-ahead logs are small. Only a disk that tells when a file was made has its folder stamps renewed. The
+/// others are like Android's.
 pub fn equip(node: &mut Node, rng: &mut Rng) {
     if rng.bool() {
         let caps = &mut node.settings.caps;
@@ -41,7 +43,7 @@ pub fn equip(node: &mut Node, rng: &mut Rng) {
 }
 
 impl Fleet {
-    /// The log cannot follow, so the home has the only copies.
+    /// The log cannot follow, so the write-ahead log has the only copies.
     fn revoke_on_a_full_disk(&mut self) -> Checked {
         self.revoke_after("disk filled", |disk| disk.leave_free(0)).map(drop)
     }
@@ -111,7 +113,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// Only a start reads the home back.
+    /// Only a start reads the write-ahead log back.
     fn restart(&mut self) -> Checked {
         let how = *pick(&mut self.rng, &[DiskFault::Kill, DiskFault::PowerLoss]);
         let node = self.any_node();

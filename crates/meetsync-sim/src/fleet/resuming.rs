@@ -1,4 +1,4 @@
-//! Kills and boots that aim at the note at rest.
+//! Kills and boots that aim at the saved agreements.
 
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::scope;

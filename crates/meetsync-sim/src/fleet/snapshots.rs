@@ -55,7 +55,7 @@ pub fn provision_node(nodes: &mut [Node], [source, target]: [usize; 2], rng: &mu
         // Half of a snapshot promises no fact, but must not pass for the whole.
         promised.may_be_lost.extend(promised.model.valid.keys().chain(promised.model.carried.keys()));
         promised.is_half_provisioned = true;
-        // Facts from outside are added like the operator's, so the home has what the store did not take.
+        // Facts from outside are added like the operator's, so the write-ahead log has what the store did not take.
         if provenance == Provenance::Outside {
             target.may_keep_revocations(&Vec::from_iter(promised.model.revoked.iter().copied()));
         }

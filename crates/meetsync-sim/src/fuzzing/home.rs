@@ -1,4 +1,4 @@
-//! A device whose store was wiped starts from a file of the home, which anyone has written.
+//! A device whose store was wiped starts from a file of the write-ahead log, which anyone has written.
 //!
 //! An input is a fact file. Its first entry is the label and the others are the records, which all get good checksums.
 //! Any other input is taken for the bytes that follow the label.

@@ -264,7 +264,7 @@ mod tests {
         assert_eq!(forms, (0..4).collect());
     }
 
-    /// No signature covers a card, and later records rest on it.
+    /// No signature covers a signer summary, and later records rest on it.
     #[test]
     fn a_genuine_fact_with_a_false_card_is_not_read_even_under_a_good_checksum() {
         const WHOLE: u8 = 0;

@@ -132,7 +132,8 @@ impl Link {
             let asked = &self.ends[1 - index].traffic.orphans_wanted;
             let tags = &self.ends[index].traffic.pages_offered;
             let paged = node.observer.orphans_paged.offered(self.liar.salt(), tags).copied().collect();
-            // A refused peer's needs an enrollment of its key, or else of its fallen signer and a peer that is not itself revoked.
+            // A refused peer's needs an enrollment of its key, or else of its revoked or cut-off signer and a peer that
+            // is not itself revoked.
             let is_known = |key: Key| node.observer.before.grants_of(key).next().is_some();
             let has_fallen = |key: Key| {
                 let model = &node.observer.model;
@@ -151,7 +152,8 @@ impl Link {
                                     && has_fallen(fact.author())
                             })))
             };
-            // Once orphans have been named, one whose enrollment is held or came with it need not have been.
+            // Once unattached revocations have been named, one whose enrollment is held or came with it need not have
+            // been.
             let is_late = |key: &Key| {
                 self.ends.iter().any(|end| end.traffic.held_when_named.is_some())
                     && (is_known(*key)
@@ -265,7 +267,7 @@ impl Link {
             | Message::Revocation(_) => node.observer.check_shown(&stored()),
             Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
             Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
-                // After a failed read it may not know that its store has what its home has.
+                // After a failed read it may not know that its store has what its write-ahead log has.
                 let is_asked = |key: &Key| end.traffic.is_asked(key) || node.disk.failed_reads() > 0;
                 node.observer.check_sent(&stored(), &known, &end.traffic.offered, is_asked)
             }),
@@ -372,7 +374,7 @@ impl Link {
             };
             let may_stay = |key: Key| {
                 let caps = observers.map(|it| &it.caps);
-                // A third device may since have enrolled the key, or others whose orphans took the room.
+                // A third device may since have enrolled the key, or others whose unattached revocations took the room.
                 let was_left_out = |[givers, takers]: &[Rc<Model>; 2]| {
                     let taken = givers.revocations().filter(|fact| taker.observer.model.holds(fact));
                     let is_dead = |model: &Model| model.live_grants(key).next().is_none();
@@ -417,7 +419,7 @@ impl Link {
     }
 }
 
-/// Whether the orphan of `key` may be one too many for the giver to name, or for the taker's room.
+/// Whether the unattached revocation of `key` may be one too many for the giver to name, or for the taker's room.
 fn is_past_a_bound([givers, caps]: [&Caps; 2], [giver, taker]: [&Model; 2], key: Key) -> bool {
     let [offered, wanted] = [givers, caps].map(|it| it.orphans_per_group.min(it.orphans_per_offer));
     let named = offered.min(wanted).min(givers.orphans_of_strangers);

@@ -39,7 +39,7 @@ impl Recording {
             Some((was_admitted, session.finish()))
         })?;
         if let Some((was_admitted, report)) = played.flatten() {
-            // A meeting first tries again what waits in the home.
+            // A meeting first tries again what waits in the write-ahead log.
             let has_waited = |fact: &&Fact| {
                 fact.revoked_key().is_some_and(|key| node.observer.may_be_at_home.contains(&key))
             };

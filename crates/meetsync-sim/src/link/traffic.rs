@@ -32,21 +32,22 @@ pub struct Traffic {
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
     pub is_refused: bool,
-    /// A key above it on a live chain has refused it as fallen, and has shown no revocation.
+    /// A key above it on a live chain has refused it as revoked or cut off, and has shown no revocation.
     pub is_disowned: bool,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
-    /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
+    /// The first bytes of the keys that it has been offered as unattached revocations, and of those that it has been
+    /// asked for.
     pub orphans_named: BTreeSet<[u8; 8]>,
     /// What its peer and it held when the first of those were named.
     pub held_when_named: Option<[Rc<Model>; 2]>,
-    /// The same for each key whose orphan it was sent, at that moment.
+    /// The same for each key whose unattached revocation it was sent, at that moment.
     pub held_when_sent: Vec<(Key, [Rc<Model>; 2])>,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
-    /// The same, of a refused peer's last words.
+    /// The same, for a refused peer's final revocations.
     pub last_named: BTreeSet<[u8; 8]>,
     pub last_wanted: BTreeSet<[u8; 8]>,
-    /// The tags of the pages of orphans that it has been offered.
+    /// The tags of the pages of unattached revocations that it has been offered.
     pub pages_offered: Vec<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
     forgeries: Vec<Vec<u8>>,
@@ -72,8 +73,9 @@ struct SentMessage {
 }
 
 impl Traffic {
-    /// After a call of its session. A key that has been cut off since its revocation was sent has no live enrollment, so
-    /// that revocation is due only as an orphan, even if the key is enrolled again before the acknowledgement.
+    /// After a call of its session. A key that has been cut off since its revocation was sent has no live enrollment,
+    /// so that revocation is due only as an unattached revocation, even if the key is enrolled again before the
+    /// acknowledgement.
     pub fn note_cut_off(&mut self, held: &Model) {
         let is_due = |key: Key| held.is_trusted(key) || held.revoked.contains(&key);
         for message in &mut self.unacknowledged {

@@ -25,17 +25,18 @@ const HISTORY_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 /// Behind the fact's length and the key.
 const CARD_ID_OFFSET: usize = 2 + 32;
-/// A packed fact is followed by the first bytes of its `via`, and of each member that has a card.
+/// A packed fact is followed by the first bytes of its `via`, and of each member that has a signer summary.
 const VIA_HINT_BYTES: usize = 4;
 const MEMBER_HINT_BYTES: usize = 6;
 
 #[derive(Deserialize)]
 enum Packed<'a> {
     Whole(&'a [u8]),
-    /// A card follows.
+    /// A signer summary follows.
     Signer(&'a [u8]),
     Subkey(Signed, [u8; 32], Halves, Option<PackedTerms>),
-    /// With its team, its version, the steps back from card to card, and the members that have none.
+    /// With its team, its version, the steps back from signer summary to signer summary, and the members that have
+    /// none.
     Roster(Signed, Option<Scope>, u64, Vec<u64>, Vec<[u8; 32]>),
 }
 
@@ -87,7 +88,7 @@ pub struct Stored {
 
 pub struct Log<'a> {
     segments: BTreeMap<Position, &'a [u8]>,
-    /// Tells an intact enrollment from a damaged one. Without it, only cards are read.
+    /// Tells an intact enrollment from a damaged one. Without it, only signer summaries are read.
     registry: Option<&'a Registry>,
 }
 
@@ -116,9 +117,9 @@ impl<'a> Log<'a> {
         records
     }
 
-    /// The checksum under which the library would take `bytes` for a record at `at`, if there is one.
-    /// The library holds a card against its fact, so a fact that is not `genuine` gets its new id on its card.
-    /// The card of a genuine one stays as it is, so that a false id can be forged too.
+    /// The checksum under which the library would take `bytes` for a record at `at`, if there is one. The library holds
+    /// a signer summary against its fact, so a fact that is not `genuine` gets its new id on its signer summary. The
+    /// signer summary of a genuine one stays as it is, so that a false id can be forged too.
     pub fn forge(&self, at: Position, bytes: &mut [u8], genuine: &Registry) -> Option<[u8; CHECKSUM_BYTES]> {
         let shape = Candidate::parse(at, bytes)?;
         let fact = self.unpack(&shape, at)?;

@@ -50,7 +50,8 @@ impl Clock for DeviceClock {
         Some(self.number.to_le_bytes().into())
     }
 
-    /// It stands for a memory that can be read and takes no write, so that the disks alone must void a note at rest.
+    /// It stands for a memory that can be read and takes no write, so that the disks alone must void the saved
+    /// agreements.
     fn may_have_expired(&self, _stamp: &[u8; 32]) -> bool {
         false
     }

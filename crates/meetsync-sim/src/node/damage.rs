@@ -67,7 +67,8 @@ impl Node {
         }
     }
 
-    /// Whether `fact`, which has just arrived, was in its log before that: as a packed record that had lost its cards.
+    /// Whether `fact`, which has just arrived, was in its log before that: as a packed record that had lost its signer
+    /// summaries.
     pub fn has_taken_back(&self, fact: &Fact) -> bool {
         let may_be_packed =
             fact.as_roster().is_some() || fact.as_enrollment().is_some_and(|body| body.role == Role::Subkey);

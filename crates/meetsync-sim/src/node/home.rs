@@ -1,7 +1,7 @@
-//! When a revocation may be kept out of force, and what the device then owes.
+//! When a revocation may be kept out of force, and what the device must then do.
 //!
-//! A disk that is merely full is no reason: the home has room ahead. It takes a home that is missing, harmed or made
-//! small, or a disk that fails. The key is then **doubted**.
+//! A disk that is merely full is no reason, since the write-ahead log has its room in advance. It takes a write-ahead
+//! log that is missing, harmed or made small, or a disk that fails. The revocation is then **unstored**.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,7 +65,8 @@ impl Node {
         self.on_offer = (keys.into_iter().collect(), self.fault_count());
     }
 
-    /// These may be in its home and not in its store: it could not judge them, or a provisioning failed to store them.
+    /// These may be in its write-ahead log and not in its store: it could not judge them, or a provisioning failed to
+    /// store them.
     pub fn may_keep_revocations(&mut self, keys: &[Key]) {
         self.observer.may_be_at_home.extend(keys);
         self.may_doubt(keys);
@@ -91,7 +92,7 @@ impl Node {
         self.observer.may_have_alarm |= self.may_lack_room_for_names(of_stored);
     }
 
-    /// How many names in its home stand in for revocations that a damaged second copy could not take.
+    /// How many names in its write-ahead log stand in for revocations that a damaged second copy could not take.
     fn names_of_stored(&self) -> usize {
         if !self.was_copy_ever_damaged {
             return 0;
@@ -102,7 +103,8 @@ impl Node {
         stored.filter(|key| key.0.first_chunk().is_some_and(|name| names.contains(name))).count()
     }
 
-    /// For those of the keys that it may doubt, `beside` so many others.
+    /// Whether there may be no room for the names of the keys whose revocations may be unstored, `beside` that many
+    /// others.
     pub(super) fn may_lack_room_for_names(&self, beside: usize) -> bool {
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
         names > 0 && (names + beside) * NAME_BYTES_AT_MOST + SPARE_BYTES > room
@@ -112,14 +114,15 @@ impl Node {
         self.settings.caps.home_bytes < SMALL_HOME_BYTES
     }
 
-    /// A call has failed that brought `facts`. A key's share of the home falls with its depth, and beyond that only names are kept.
+    /// A call that brought `facts` has failed. A key's share of the write-ahead log shrinks with its depth, and beyond
+    /// that share only names are kept.
     pub(super) fn note_flood(&mut self, facts: &[Fact]) {
         let revocations = Vec::from_iter(facts.iter().filter_map(Fact::revocation));
         let charge = |fact: &&Fact| {
             let grant = fact.revoked_key().and_then(|key| self.observer.model.grants_of(key).next());
             (fact.bytes().len() + FRAME_BYTES_AT_MOST) * grant.map_or(1, |grant| grant.above.len() + 1)
         };
-        // A device with a small reserve has a small home.
+        // A device with a small reserve has a small write-ahead log.
         let room =
             self.settings.caps.home_bytes.min((self.settings.disk_reserve_bytes as usize / 2).max(128 << 10));
         let at_home = self.at_home(&self.images());
@@ -166,7 +169,8 @@ impl Node {
         Ok(())
     }
 
-    /// One file of the home has been harmed. If the other cannot stand in, nobody knows whose revocations are gone.
+    /// One file of the write-ahead log has been harmed. If the other cannot stand in, nobody knows whose revocations
+    /// are gone.
     pub(super) fn review_alarm(&mut self) {
         self.has_died_in_second_disk |= self.second_disk.as_ref().is_some_and(|disk| disk.halted().is_some());
         let may_be_behind = self.disk.has_failed() || self.observer.losses > 0 || !has_home(&self.disk);
@@ -178,8 +182,8 @@ impl Node {
         };
     }
 
-    /// Its disks were as `before`, and one has just been corrupted or got a bad sector. What is now in no home and not in the log may be lost
-    /// (limit C), unless one flipped bit is all that it has ever suffered.
+    /// Its disks were as `before`, and one has just been corrupted or got a bad sector. What is now in no write-ahead
+    /// log and not in the log may be lost (limit C), unless one flipped bit is all that it has ever suffered.
     pub(super) fn note_losses_at_home(&mut self, before: &[Image], corruption: Option<Corruption>) {
         self.harms += 1;
         let registry = &self.env.registry;
@@ -229,7 +233,7 @@ impl Node {
         self.disks().map(FaultyDisk::image).collect()
     }
 
-    /// A restart forgets no doubt that a sound second disk has had the chance to note.
+    /// A restart forgets no unstored revocation that a sound second disk has had the chance to note.
     pub(super) fn carry_over_doubts(&mut self) {
         let is_kept = self.second_disk.is_some() && !self.was_copy_ever_damaged;
         let observer = &mut self.observer;
@@ -261,7 +265,7 @@ impl Node {
     pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked<bool> {
         let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
         if !self.observer.may_have_alarm {
-            // A damaged store cannot judge a stranger's flood, so its home may have kept only the names.
+            // A damaged store cannot judge a stranger's flood, so its write-ahead log may have kept only the names.
             let has_only_name = |key: &Key| {
                 let answer = self.device.as_ref().map(|device| device.is_trusted(key));
                 self.observer.was_corrupted

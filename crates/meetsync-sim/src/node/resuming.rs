@@ -1,4 +1,4 @@
-//! A node whose second disk is never restored, and what it owes after a kill or a boot.
+//! A node whose second disk is never restored, and what it must still do after a kill or a boot.
 
 use std::time::Duration;
 
@@ -76,7 +76,7 @@ impl Node {
         Ok(())
     }
 
-    /// The same for a boot, after which it must not wait for a second word.
+    /// The same for a boot, after which it must not wait for an independent witness.
     pub fn boot_at_rest(&mut self) -> Checked {
         let rest = self.rest()?;
         self.stop(DiskFault::PowerLoss);
@@ -110,12 +110,13 @@ impl Node {
             && self.harms == 0
     }
 
-    /// Whether its seals can show that its store is no old image, although that has been mounted anew.
+    /// Whether its folder stamps can show that its store is no old image, although that has been mounted anew.
     pub(super) fn can_outlast_a_boot(&self) -> bool {
         self.is_never_restored && !self.has_old_seal
     }
 
-    /// Its store's seal is replaced by the very file that it had one start ago, as an image of that disk would do.
+    /// Its store's folder stamp is replaced by the very file that it had one start ago, as an image of that disk would
+    /// do.
     pub fn boot_with_old_seal(&mut self) -> Checked {
         self.stop(DiskFault::Kill);
         let Ok(()) = self.disk.rename("seal", "imaged") else { return Ok(()) };

@@ -23,7 +23,7 @@ impl From<Corruption> for Harm {
     }
 }
 
-/// The least of the bounds on orphans that are smaller than usual.
+/// The least of the bounds on unattached revocations that are smaller than usual.
 fn shrunk_orphan_bound(caps: &Caps) -> Option<usize> {
     let bounds = |it: &Caps| {
         let deepest = it.orphans_in_network >> (MAX_CHAIN + 1);

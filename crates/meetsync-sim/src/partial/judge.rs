@@ -240,7 +240,7 @@ impl Fleet {
         for question in about_keys.chain(TEAMS.map(scope).map(Question::Roster)) {
             if let Some(Reply::Refusal(error)) = phone.device.as_ref().map(|device| question.put_to(device)) {
                 let is_excused = match error {
-                    // It has had the word of one depot only.
+                    // It has had only one depot as a witness.
                     Error::Stale(Staleness::Unconfirmed { .. }) => true,
                     Error::Stale(Staleness::NotKept) => !phone.is_bound_to_answer(held, &question),
                     // Limit A: the peer whose fact it has declined may be gone.

@@ -85,7 +85,7 @@ pub struct TrialDevice {
     member: Member,
     entropy: Arc<SeededEntropy>,
     link_seed: [u8; 32],
-    /// The pages of orphans that it has been sent since it was opened.
+    /// The pages of unattached revocations that it has been sent since it was opened.
     pub paged: HeardPages,
 }
 
@@ -217,7 +217,7 @@ impl LinkEnd {
         self.session.is_over()
     }
 
-    /// The report is dropped, since it is only the device's own word.
+    /// The report is dropped, since it is only the device's own claim.
     pub fn hang_up(self) -> Effort {
         self.storage.measure(|| self.session.finish()).1
     }

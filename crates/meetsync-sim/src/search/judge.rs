@@ -24,8 +24,8 @@ const NEWS_SECONDS: f64 = 2.0;
 /// "As fast as without the flood" allows for a few more bytes, but not for one more flight.
 const SLOWDOWN_ROUND_TRIPS: f64 = 0.5;
 
-/// How many orphans one meeting may bring from below one revoked key, for each sponsor of that, besides those of keys
-/// that the receiver had an enrollment of from the start.
+/// How many unattached revocations one meeting may bring from below one revoked key, for each sponsor of that, besides
+/// those of keys that the receiver had an enrollment of from the start.
 const ORPHANS_BELOW_ONE_KEY: usize = 512;
 /// And how many of one signer's a device may take in all, if it holds no enrollments of their keys.
 const ORPHANS_BY_ONE_SIGNER: usize = 256;
@@ -376,7 +376,8 @@ fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
     count + [GIVER, TAKER].iter().map(|side| beyond_the_room(hop, *side, &orphans[*side])).sum::<usize>()
 }
 
-/// How many of the orphans that `sender` gave in one meeting were too many, by where it knew them to lie.
+/// How many of the unattached revocations that `sender` gave in one meeting were too many, by where it knew them to
+/// lie.
 fn beyond_one_meeting(hop: &Hop, sender: usize, orphans: &[&Fact]) -> usize {
     if orphans.len() <= ORPHANS_BELOW_ONE_KEY {
         return 0;
@@ -400,7 +401,7 @@ fn ever_held(hop: &Hop, side: usize) -> impl Iterator<Item = &Fact> {
     hop.held[side].iter().chain(arrived.map(|(_, fact)| fact))
 }
 
-/// How many of all the orphans that one side took had no room there.
+/// How many of all the unattached revocations that one side took had no room there.
 fn beyond_the_room(hop: &Hop, side: usize, orphans: &[&Fact]) -> usize {
     let facts = ever_held(hop, side);
     let known: HashSet<Key> =

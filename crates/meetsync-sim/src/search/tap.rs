@@ -32,10 +32,10 @@ pub struct Tap {
     pieces: Vec<u8>,
     named: Named,
     listed_as_revoked: Named,
-    /// The keys whose revocations the peer has offered as orphans.
+    /// The keys whose revocations the peer has offered as unattached revocations.
     pub offered: Named,
     pub paged: HeardPages,
-    /// The orphans that the peer has asked for.
+    /// The unattached revocations that the peer has asked for.
     pub wanted: Named,
 }
 

@@ -1,4 +1,5 @@
-//! The pages of orphans that one device has been sent since it started. A later offer names them only by their tags.
+//! The pages of unattached revocations that one device has been sent since it started. A later offer names them only by
+//! their tags.
 
 use std::collections::BTreeMap;
 

@@ -110,7 +110,8 @@ impl Registry {
         destroyed
     }
 
-    /// The records that cannot be read for want of those at `anchors`. A device may write one before it finds the damage.
+    /// The records that cannot be read for lack of those at `anchors`. A device may write one before it finds the
+    /// damage.
     pub fn orphans(&self, image: &Image, anchors: &BTreeSet<Position>) -> Destroyed {
         let mut orphans = Destroyed::default();
         for record in Log::of(image, Some(self)).records().iter().filter(|record| !record.is_readable) {

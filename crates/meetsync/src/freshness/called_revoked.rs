@@ -1,4 +1,5 @@
-//! A key that a peer above it has called revoked. Only those count: its thief could as well revoke them.
+//! A key that a peer above it has reported as revoked. Only such reports count, since that peer's thief could as well
+//! revoke the key.
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ pub(crate) enum CalledRevoked {
     Unread { peer: Subtree, name: [u8; 8] },
     /// All the keys below this one, in place of too many.
     Below(Subtree),
-    /// The same at or below the peer of a running meeting. When that ends, it gives way to the keys that are still trusted.
+    /// The same at or below the peer of a running meeting. When the meeting ends, this is replaced by the keys that are
+    /// still trusted.
     WhileMeeting { above: Subtree, meeting: u64 },
     /// The subkeys, or else the admins and devices, that `sponsor` has enrolled, since a peer has revoked keys among those that
     /// this device may lack. While that `meeting` runs, it can still take this back.
@@ -25,10 +27,11 @@ pub(crate) enum CalledRevoked {
 }
 
 impl CalledRevoked {
-    /// So many are remembered.
+    /// This many are remembered.
     pub const MOST: usize = 512;
 
-    /// Of more than `most`, those in the busiest subtree are replaced by that subtree, with the latest of their times. None is dropped.
+    /// If there are more than `most`, those in the busiest subtree are replaced by that subtree, with the latest of
+    /// their times. None is dropped.
     pub fn within(most: usize, all: impl Iterator<Item = (Self, Duration)>) -> Vec<(Self, Duration)> {
         let mut all = all.unique_by(|(it, _)| it.clone()).collect_vec();
         while all.len() > most {

@@ -6,7 +6,8 @@ use super::Staleness;
 use crate::fact::Key;
 
 pub(crate) struct Condition {
-    /// Its own key is revoked or cut off. Its witnesses now refuse it, and so no longer tell it of revocations.
+    /// The device's own key is revoked or cut off. Its witnesses now refuse it, and so no longer tell it of
+    /// revocations.
     pub is_excluded: bool,
     pub has_members_secret: bool,
     /// The key to blame if it has lost revocations without their names.
@@ -29,7 +30,7 @@ impl Condition {
         }
     }
 
-    /// The same by its meetings alone.
+    /// As [`Self::fresh_for`], judged by the device's meetings alone.
     pub fn until_expiry(&self) -> Result<Duration, Staleness> {
         match self.age {
             _ if !self.is_caught_up => Err(Staleness::NotCaughtUp),

@@ -74,8 +74,8 @@ impl AnswerContext<'_> {
         })
     }
 
-    /// Takes `support` away if a part of `subject` could have been left out for want of room. Without one, that goes for
-    /// the enrollment of any admin or device.
+    /// Takes `support` away if a part of `subject` could have been left out for lack of room. Without a subject, the
+    /// same goes for the enrollment of any admin or device.
     ///
     /// A yes for a chain needs no room: a revocation is always taken, and no other fact can undo a yes.
     pub(super) fn with_room(&self, subject: Option<Subject>, support: Support) -> Result<Support, NoAnswer> {
@@ -166,7 +166,7 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// Those in which the witness has said that it lacks a live part of `subject` that is not held here.
+    /// The meetings in which the witness has said that it lacks a live part of `subject` that is not held here.
     fn meetings_with_witnesses_behind(&self, subject: Subject) -> store::Result<Vec<u64>> {
         let mut meetings = Vec::new();
         for agreement in self.agreements.iter() {

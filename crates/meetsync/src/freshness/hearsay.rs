@@ -1,5 +1,5 @@
-//! A device tells its peer of the keys for which it has only their own branch's word, so that passing that word on
-//! does not make a second word of it.
+//! A device tells its peer about the keys for which its only witnesses lie in those keys' own branches. So passing that
+//! knowledge on does not make the device an independent witness for them.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
 use crate::store::Subtree;
 
-/// Two chains. A device in doubt may have more, and its peer looks only at the last.
+/// Room for two chains. An unconfirmed device may have more keys, and its peer looks only at the last.
 const MAX_KEYS: usize = 2 * (MAX_CHAIN + 1);
 
 /// What a device says of its own knowledge, first in an exchange.
@@ -26,10 +26,10 @@ pub enum Past {
     Whole,
     /// It has caught up since a loss, but is not confirmed, and so sets no `vouches`.
     Lost,
-    /// The same, but its second copy of the revocations is whole and sealed.
+    /// The same, but its second copy of the revocations is whole and has its folder stamp.
     Revocations,
-    /// It has lost its past, and caught up from a snapshot or a bundle of any age. It vouches as usual, but waits for
-    /// a second word. The keys are the signer's chain.
+    /// The sender has lost its past, and caught up from a snapshot or a bundle of any age. It vouches as usual, but
+    /// waits for an independent witness. The keys are the signer's chain.
     Provided,
 }
 
@@ -42,7 +42,8 @@ impl Hearsay {
         keys.tail(MAX_KEYS).copied().collect()
     }
 
-    /// Whether the sender is no witness, so that only the receiving device can say what agreeing with it is worth.
+    /// Whether the sender is unconfirmed, and so no witness. Only the receiving device can then say what an agreement
+    /// with it is worth.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.past, Past::Lost | Past::Revocations)
     }

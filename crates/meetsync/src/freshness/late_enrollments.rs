@@ -164,7 +164,7 @@ impl AnswerContext<'_> {
 }
 
 impl Agreement {
-    /// Whether it covers an enrollment, and the place of its mark.
+    /// Whether it covers an enrollment, and the place of its marker.
     fn covers_slot(&self, link: &EnrollmentLink) -> bool {
         let (key, role) = (&link.enrollment().key, link.enrollment().role);
         let slots =

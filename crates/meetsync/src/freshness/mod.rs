@@ -1,9 +1,9 @@
-//! Decides whether a question may be answered. `trust` says what the facts imply, and this says whether the device has
-//! lately compared those facts with a witness.
+//! Decides whether a question may be answered. `trust` says what the facts imply, and this module says whether the
+//! device has lately compared those facts with a witness.
 //!
 //! 1. `condition`: some reasons refuse every question. Only a device with none gets an [`AnswerContext`].
-//! 2. `support`: finds the `agreements` that one answer would rest on, and `heads` adds those that stand in for a team's
-//!    rosters. `late_enrollments` and `second_word` take away those whose witness cannot speak for it.
+//! 2. `support`: finds the `agreements` that one answer would rest on, and `heads` adds those that stand in for a
+//!    team's rosters. `late_enrollments` and `second_word` take away those whose witness cannot speak for that answer.
 //! 3. `answers`: **every yes, in every interface, comes from its function `answer`,** which needs such support.
 //! 4. `news`: adds the date of the bulletin that clears the key, and refuses if that is older than was demanded.
 //!
@@ -60,15 +60,15 @@ pub(crate) struct AnswerContext<'a> {
     pub date: Date,
     /// The greatest age of the bulletin behind a yes, if one is demanded.
     pub news_within: Option<Duration>,
-    /// The keys that the store doubts, since it lost its past.
+    /// The keys that are unconfirmed, since the store lost its past.
     pub doubted: Subtree,
-    /// While the store may be an old image: the keys that have had no second word.
+    /// While the store may be an old image: the keys that have had no independent witness.
     pub suspects: Vec<Key>,
-    /// It has only a snapshot or a bundle in place of its past, and no second word yet.
+    /// The store has only a snapshot or a bundle in place of its past, and no independent witness yet.
     pub has_lost_past: bool,
     /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
     pub is_only_briefed: bool,
-    /// The doubted keys, and those whose revocations are `ahead`.
+    /// The keys whose revocations are unstored, and those whose revocations are `ahead` of their commit.
     pub declined: Doubts,
     pub ahead: Ahead,
     pub ledger: &'a Ledger,

@@ -11,9 +11,9 @@ use crate::fact::{Date, Fact, Key, Role};
 use crate::store::{BulletinContents, Subtree, in_fair_order};
 use crate::trust::Grant;
 
-/// The orphans get one place in so many of a bulletin's, since any thief can make them.
+/// Unattached revocations get one place in this many of a bulletin's, since any thief can make them.
 const ORPHANS_SHARE: usize = 16;
-/// Enough for those, also if each has many cosignatures.
+/// Enough for those revocations, even if each has many cosignatures.
 const ORPHAN_BYTES: usize = 512 << 10;
 
 impl AnswerContext<'_> {
@@ -64,7 +64,7 @@ impl AnswerContext<'_> {
         if self.has_lost_past || self.is_only_briefed || !self.doubted.is_empty() || !view.has_all_marks() {
             return Ok(None);
         }
-        // The revocations that found no room have no marks.
+        // The revocations that found no room have no markers.
         let mut unsure = self.ledger.unvouched_subtrees(view)?.to_vec();
         let Some(suspects) = self.suspects_to_list(signer)? else { return Ok(None) };
         unsure.extend(suspects);
@@ -76,12 +76,12 @@ impl AnswerContext<'_> {
         if unsure.iter().any(|subtree| subtree.holds(signer)) {
             return Ok(None);
         }
-        // An orphan's key may have a live enrollment below `signer` that only others hold.
+        // The key of an unattached revocation may have a live enrollment below `signer` that only other devices hold.
         let room = view.caps().bulletin_keys;
         let orphans = self.ledger.orphans_to_carry(ORPHAN_BYTES)?;
         let keys = Vec::from_iter(orphans.iter().filter_map(Fact::revoked_key).take(room / ORPHANS_SHARE));
         let further = self.orphans_of_live_admins(signer)?;
-        // One that has been enrolled meanwhile is among the marks of a later view.
+        // A key that has been enrolled meanwhile is among the markers of a later view.
         let view = self.ledger.store().view()?;
         if !view.has_all_marks() {
             return Ok(None);
@@ -97,8 +97,9 @@ impl AnswerContext<'_> {
         Ok(Some(listing))
     }
 
-    /// The orphans whose revocations a trusted admin has signed, at, above or below the chain `signer`, shared out down
-    /// the tree. Her thief could make this bulletin as long by revoking keys that she has enrolled, and only until her fall.
+    /// The keys of the unattached revocations that a trusted admin has signed, at, above or below the chain `signer`,
+    /// shared down the tree. That admin's thief could make this bulletin just as long by revoking keys that she has
+    /// enrolled, and only until she is revoked.
     fn orphans_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
         let mut placed = Vec::new();
         for (author, keys) in self.ledger.orphans_by_signer()? {
@@ -113,8 +114,9 @@ impl AnswerContext<'_> {
         Ok(in_fair_order(placed, 1, |(chain, _)| (chain, 1)).into_iter().map(|(_, key)| key).collect())
     }
 
-    /// The chains of the suspects below `signer` that have no second word. `None` while it waits for another witness, since a
-    /// listed suspect has no date. It does not wait for a complete meeting, which one full subtree anywhere prevents.
+    /// The chains of the suspects below `signer` that have had no independent witness. `None` while the device waits
+    /// for another witness, since a listed suspect gets no date. It does not wait for a complete meeting, which one
+    /// full subtree anywhere prevents.
     pub fn suspects_to_list(&self, signer: &Subtree) -> Result<Option<Vec<Subtree>>, NoAnswer> {
         let mut unsure = Vec::new();
         for suspect in &self.suspects {

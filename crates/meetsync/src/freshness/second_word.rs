@@ -1,7 +1,8 @@
-//! A witness does not vouch for a key on its own chain, whenever the device may have forgotten a revocation.
+//! If the device may have forgotten a revocation, a witness does not vouch for a key on its own chain.
 //!
-//! The thief of a key can be that key, or any that it enrolls. A store that has lost its past **doubts** such keys, on
-//! disk, and is no witness meanwhile. One that only may be an old image holds them as **suspects**, until a second word.
+//! The thief of a key can pose as that key, or as any key that it enrolls. A store that has lost its past records such
+//! keys on disk as **unconfirmed**, and is no witness meanwhile. A store that only may be an old image holds them in
+//! memory as **suspects**, until an independent witness vouches for them.
 
 use itertools::Itertools;
 
@@ -21,8 +22,9 @@ impl Agreement {
 }
 
 impl AnswerContext<'_> {
-    /// The keys about which `agreement` is no second word. What its witness repeats counts only if this device is
-    /// known to have lost its past. Or a team that has heard everything from one visitor would refuse after each boot.
+    /// The keys for which `agreement` is no independent witness. The keys that its witness only repeats count only if
+    /// this device is known to have lost its past. Otherwise a team that has heard everything from one visitor would
+    /// refuse after each boot.
     fn unvouched_by<'s>(&self, agreement: &'s Agreement) -> impl Iterator<Item = &'s Key> + use<'s> {
         let has_lost_past = self.has_lost_past;
         agreement.sources().filter(move |key| has_lost_past || agreement.witness.contains(key))
@@ -43,8 +45,8 @@ impl AnswerContext<'_> {
         Ok(suspects)
     }
 
-    /// Takes `support` away if a key down to `grant` is doubted, or is a suspect on whose slot no other witness has
-    /// agreed. One since the start is enough, however long ago: the device has forgotten nothing since.
+    /// Takes `support` away if a key down to `grant` is unconfirmed, or is a suspect on whose slot no other witness has
+    /// agreed. One such agreement since the start is enough, however old, since the device has forgotten nothing since.
     pub(super) fn with_second_word(&self, grant: &Grant, support: Support) -> Result<Support, NoAnswer> {
         self.unless_unconfirmed(grant, true, support)
     }

@@ -1,8 +1,8 @@
-//! **Team words**: agreements with partial witnesses that have lost their place among the usual ones, listed by scope.
+//! Agreements with partial witnesses that have lost their place among the usual agreements, listed by scope.
 //!
-//! Such a witness speaks only for the scopes that it keeps. So a depot that has met nobody else since its start needs an
-//! agreement for each of thousands of teams. A question takes only the few of its own scopes, and only if it is refused
-//! without them. They are no part of the note at rest.
+//! Such a witness speaks only for the scopes that it keeps. So a depot that has met nobody else since its start needs
+//! an agreement for each of thousands of teams. A question takes only the few agreements of its own scopes, and only if
+//! it is refused without them. These agreements are not among those that an idle device saves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use super::agreements::least_needed;
 use crate::fact::Scope;
 use crate::store::address::Span;
 
-/// So many stay for one scope, so that a cut meeting or a thief who claims that scope does not leave it with none.
+/// This many agreements stay for one scope, so that a cut meeting or a thief who claims that scope does not leave it
+/// with none.
 const MOST_FOR_A_SCOPE: usize = 4;
 /// What an agreement takes in memory beside its lists, and an entry of those beside its addresses.
 const AGREEMENT_BYTES: usize = 1024;

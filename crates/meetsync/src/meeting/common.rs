@@ -31,7 +31,7 @@ pub struct Common {
     pub handed_bytes: u64,
     pub announcements: Announcements,
     pub own: OwnStanding,
-    /// What the peer has shown, in case the chain that admitted it falls.
+    /// The chains that the peer has shown, in case the one that admitted it is cut off.
     pub peers_chains: Option<FactFile>,
     pub report: Report,
     /// New facts that came outside the exchange: in an announcement, with a refusal, or as final revocations.

@@ -14,8 +14,8 @@ pub struct Conclusions {
     /// The uptime at link-up, and where the log ended then.
     started: Duration,
     log_end: Position,
-    /// As of the last update: the number of changes to the agreement, and whether a late fact was still owed
-    /// to the peer, or a survey unfinished.
+    /// As of the last update: the number of changes to the agreement, and whether a late fact still had to reach the
+    /// peer, or a survey was unfinished.
     seen: (u64, bool),
     shared: Option<SharedRevocations>,
 }
@@ -63,7 +63,7 @@ impl Conclusions {
                 Some(subtrees) => (Outcome::Partial, subtrees),
                 None => (Outcome::Cut, Vec::new()),
             };
-            // A survey is only of subtrees that are left out, where no mark counts as agreed.
+            // A survey is only of subtrees that are left out, where no marker counts as agreed.
             self.shared = (!owes_facts).then(|| SharedRevocations {
                 peer: exchange.peer().clone(),
                 as_of: self.started,

@@ -33,7 +33,8 @@ impl Meeting {
                 common.taken_outside += common.own.hear_reasons(host, &reasons)?
             }
             Message::Refuse { revocation, listening } if common.own.refusal().is_none() => {
-                // One that does not listen takes this device for a stranger. One of another protocol refuses everybody.
+                // A peer that does not listen takes this device for a stranger. A peer of another protocol refuses
+                // everybody.
                 let is_for_fall =
                     listening && common.channel.is_confirmed() && !common.channel.does_peer_refuse_all();
                 let refuser = common.channel.peer().filter(|_| is_for_fall);

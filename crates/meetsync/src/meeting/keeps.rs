@@ -20,7 +20,7 @@ use crate::store::address::{self, Span, Spans};
 use crate::store::{EnrollmentFilter, Item, Keep};
 use crate::trust::KeepRule;
 
-/// They go again in every meeting, so more would take all of a short one.
+/// These notices go again in every meeting, so more of them would take all of a short meeting.
 const UNKEPT_NOTICES: usize = 16;
 
 #[derive(Default)]
@@ -174,7 +174,7 @@ impl Keeps {
     pub fn review(&mut self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
         let is_final = progress.is_limited() && progress.has_settled_members();
         if is_final && !self.is_final {
-            // Or a device could catch up without the subtree of an admin that it has just heard of.
+            // Otherwise a device could catch up without the subtree of an admin that it has just heard of.
             self.limit(host, progress)
                 .inspect_err(|_| progress.exclude_from_vouching(&Default::default()))?;
         }

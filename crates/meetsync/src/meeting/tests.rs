@@ -55,7 +55,8 @@ fn a_store_that_is_rewritten_in_the_middle_of_a_step_is_not_called_damaged() {
     assert!(reason.contains("rewritten") && !reason.contains("damaged"), "{reason}");
 }
 
-/// Whether a new device that leads names its orphans to a sponsor with other ones, long before all has been asked about.
+/// Whether a new device that leads names its unattached revocations to a sponsor with other ones, long before all has
+/// been asked about.
 fn begins_a_round_for_its_briefing(knows_further_orphans: bool) -> bool {
     let fixture = Fixture::new();
     let (host, mut said) = (fixture.host(), Vec::new());

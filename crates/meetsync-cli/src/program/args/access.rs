@@ -79,8 +79,8 @@ pub struct KeyArgs {
     #[arg(long, value_name = "FILE", conflicts_with = "passphrase")]
     pub agent: Option<PathBuf>,
     /// No device has had that key before, so it cannot have forgotten a revocation
-    // Off by default, since a wiped device that claimed it could take a thief's word. It spares a new key the wait
-    // for a second witness (gain not measured): use it only for a key that was just made. See
+    // Off by default, since a wiped device that claimed it could be misled by a thief. It spares a new key the wait for
+    // an independent witness (gain not measured): use it only for a key that was just made. See
     // journal/bugs/bug-17-coming-back.md.
     #[arg(long, requires = "agent")]
     pub never_used: bool,

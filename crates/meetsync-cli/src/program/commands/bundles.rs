@@ -80,7 +80,7 @@ struct Written {
     vouched: bool,
 }
 
-/// The daemon's own words speak of a cursor and a path, which the user has not given.
+/// The daemon's own message speaks of a cursor and a path, which the user has not given.
 fn why_export_stopped(error: ClientError) -> Failure {
     match error.code() {
         Some(ErrorCode::UnknownCursor) => {

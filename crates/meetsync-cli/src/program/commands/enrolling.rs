@@ -380,7 +380,7 @@ fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&
     if args.new_team || rosters::in_force(context, team)?.is_some() {
         return Ok(());
     }
-    // All of a team's rosters may have fallen with the admin above the key that is rescued.
+    // All of a team's rosters may have been cut off with the admin above the key that is rescued.
     let query = old.map(|old| SuccessorQuery { team: team.clone(), old: old.key, new: request.consent.key });
     let is_known = |roster: SuccessorRoster| roster.was_listed || roster.was_dropped || roster.may_be_dropped;
     match query {

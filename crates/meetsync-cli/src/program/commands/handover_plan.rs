@@ -1,4 +1,4 @@
-//! Shows the plan of a takeover or a late copy, and gets a person's word for it.
+//! Shows the plan of a takeover or a late copy, and gets a person's approval for it.
 
 use std::collections::HashMap;
 

@@ -20,7 +20,7 @@ use crate::failure::{Failure, Result};
 use crate::output::{Output, ProgressDisplay};
 
 const MAX_UNKNOWN_UNASKED: usize = 1000;
-/// As much as an export adds in orphans.
+/// As many bytes as an export adds in unattached revocations.
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
 pub struct Importer {

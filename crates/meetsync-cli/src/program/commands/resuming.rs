@@ -9,7 +9,7 @@ use std::thread::{Builder, JoinHandle};
 use meetsync_admin::bundle::PartHash;
 use meetsync_cli::{Client, DeviceFolder};
 
-/// So many fit in a small file. They are some hundred million facts.
+/// This many parts fit in a small file. They hold some hundred million facts.
 const MAX_PARTS: usize = 30_000;
 
 /// None of its failures stops an import: the parts are then sent again.

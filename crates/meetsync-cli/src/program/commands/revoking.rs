@@ -332,7 +332,8 @@ pub fn cosign(
     Ok(Exit::Yes)
 }
 
-/// The word goes by the refusal, which may know more than `explain`: of a revocation that the disk has declined.
+/// The advice follows the refusal, which may know more than `explain` does: it can know of a revocation that the disk
+/// has declined.
 fn say_how_to_agree(mut error: ClientError) -> Failure {
     let words =
         [(Standing::Revoked, "revoked"), (Standing::CutOff, "cut-off"), (Standing::Unknown, "unknown")];

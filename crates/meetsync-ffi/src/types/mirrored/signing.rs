@@ -151,7 +151,7 @@ struct Cosigned {
 #[uniffi::remote(Record)]
 struct EarlierKey {
     key: Key,
-    /// It is or may be an admin's. A team may hang from it, and would fall if it were revoked.
+    /// The key is or may be an admin's. A team may depend on it, and would be cut off if it were revoked.
     was_admin: bool,
 }
 

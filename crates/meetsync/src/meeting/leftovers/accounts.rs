@@ -15,17 +15,17 @@ pub struct Accounts {
     salt: [u8; 32],
     left_behind: LeftBehind,
     mark_search: MarkSearch,
-    /// The spans whose marks the peer has asked about, until they are answered.
+    /// The spans whose markers the peer has asked about, until they are answered.
     asked: Vec<Span>,
     most_open: usize,
-    /// The bytes of the marks that either side has listed.
+    /// The bytes of the markers that either side has listed.
     listed_bytes: u64,
 }
 
-/// What a message about marks calls for.
+/// What a message about markers calls for.
 pub enum Reply {
     Say(MarkMessage),
-    /// Send the enrollments of these marks.
+    /// Send the enrollments of these markers.
     Serve(Vec<ShortId>),
 }
 
@@ -55,7 +55,7 @@ impl Accounts {
         self.mark_search.has_skipped
     }
 
-    /// The next account that is owed.
+    /// The next account that is due.
     pub fn tell(
         &mut self,
         host: &Host,
@@ -91,7 +91,7 @@ impl Accounts {
         Ok(None)
     }
 
-    /// The answers to the peer's open questions about marks.
+    /// The answers to the peer's open questions about markers.
     pub fn answer(
         &mut self,
         host: &Host,
@@ -109,7 +109,7 @@ impl Accounts {
         Ok(answers.into_iter())
     }
 
-    /// The next step of this side's own search: questions if it `may_ask`, and the word that it is through.
+    /// The next step of this side's own search: questions if it `may_ask`, and the message that it has finished.
     pub fn search(&mut self, may_ask: bool) -> impl Iterator<Item = MarkMessage> + use<> {
         let next = || may_ask.then(|| self.mark_search.next(self.left_behind.was_full())).flatten();
         let questions = Vec::from_iter(std::iter::from_fn(next));
@@ -125,7 +125,7 @@ impl Accounts {
         self.mark_search.memory_bytes() + mark_search::bytes_of(&self.asked)
     }
 
-    /// One pass over the marks that both have keeps the meeting alive too, in each direction.
+    /// One pass over the markers that both have keeps the meeting alive too, in each direction.
     fn note_listed(&mut self, host: &Host, marks: &[ShortId]) -> Result<()> {
         let most = 2 * host.view()?.len() * size_of::<ShortId>() as u64;
         self.listed_bytes += most.saturating_sub(self.listed_bytes).min(size_of_val(marks) as u64);

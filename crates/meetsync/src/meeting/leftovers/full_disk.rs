@@ -1,5 +1,6 @@
-//! A full disk declines the enrollments of revoked keys, and so never gets their marks. Each meeting brings the same ones
-//! again, and a short one may end before those of the keys that it trusts. So while they come, it surveys those keys.
+//! A full disk declines the enrollments of revoked keys, and so never gets their markers. Each meeting brings the same
+//! ones again, and a short one may end before those of the keys that it trusts. So while they come, it surveys those
+//! keys.
 //!
 //! This is only a shortcut, and no meeting waits for it.
 
@@ -9,7 +10,7 @@ use crate::meeting::Result;
 use crate::meeting::codec::ShortId;
 use crate::store::Subtree;
 
-/// Their names take about half the bytes of a revocation with its enrollment.
+/// The names of this many keys take about half the bytes of a revocation with its enrollment.
 const KEYS_PER_DECLINED: usize = 16;
 
 pub struct FullDiskSurvey {

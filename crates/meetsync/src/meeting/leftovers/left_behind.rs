@@ -1,12 +1,15 @@
 //! The revocations that may stay behind in a full subtree which a meeting leaves out.
 //!
 //! Nobody searches such a subtree, and only a few of its facts are sent. So neither side can tell from what crosses
-//! whether a revocation has not. Instead the sender accounts for **every** mark that it holds there: it names the key, or
-//! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
-//! has, and asks for those, since it has some room for their revocations alone.
-//! A side that has room only asks for the named keys, and searches for the others (`mark_search`).
+//! whether a revocation has stayed behind. Instead the sender gives an **account** of every revocation marker that it
+//! holds there: it names the key, or says that it has more below some sponsor than it names.
 //!
-//! The sender leaves out the subkeys that a partial peer does not keep. The peer could not, since it may lack their sponsors.
+//! The side without room awaits whatever it cannot show that it has. It also asks for those keys, since it has some
+//! room for their revocations alone. A side that has room only asks for the named keys, and searches for the others
+//! (`mark_search`).
+//!
+//! The sender leaves out the subkeys that a partial peer does not keep. The peer could not do that itself, since it may
+//! lack their sponsors.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +32,7 @@ pub const NUMBER: u8 = 66;
 pub const MAX_PARTS: usize = 16;
 /// The most that a side sends in a meeting: one for each subtree that either knows to be full, or its peer has declined in.
 const MAX_ACCOUNTS: usize = 3 * MAX_NAMED_SUBTREES;
-/// The marks are read in so many parts. Each time but the last, a crowd is set aside.
+/// The markers are read in this many parts. Each time but the last, a crowd is set aside.
 const MAX_READINGS: usize = 4;
 
 /// All the revoked keys that the sender has in one subtree.
@@ -49,7 +52,8 @@ pub struct LeftBehind {
     /// How many accounts it has sent, and how many of those the peer must be through with before the meeting ends.
     sent: u8,
     awaited: Option<u8>,
-    /// Wherever this side has said in this meeting that it has no room. The peer's word makes it wait nowhere else.
+    /// The subtrees in which this side has said in this meeting that it has no room. The peer's account makes it wait
+    /// nowhere else.
     was_full: SubtreeSet,
     /// How many accounts have come, and with how many this side has said that it is through.
     heard: usize,
@@ -188,7 +192,8 @@ fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<
     Ok(keys.into_iter().chain(doubtful.into_iter().take(SAMPLE_FACTS)).collect())
 }
 
-/// The sponsor and the enrollment of each `kept` mark in `full`, but for those in some subtrees that have too many to read.
+/// The sponsor and the enrollment of each `kept` marker in `full`, but for those in some subtrees that have too many to
+/// read.
 fn marks_beside_crowds(
     view: &View,
     full: &Subtree,

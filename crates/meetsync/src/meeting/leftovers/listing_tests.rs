@@ -1,4 +1,4 @@
-//! A thief acts whenever a meeting that waits for the list of orphans lets others take a turn.
+//! A thief acts whenever a meeting that waits for the list of unattached revocations lets others take a turn.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -42,7 +42,7 @@ impl Member {
 }
 
 impl Scene {
-    /// So many marks are cut off, and not yet retired, that a search takes several pieces.
+    /// So many markers are cut off, and not yet retired, that a search takes several pieces.
     fn new() -> Self {
         let scene = Self { fixture: Fixture::new(), keys_made: Cell::new(0) };
         let admin = scene.enroll(&ROOT, Role::Admin);
@@ -110,7 +110,7 @@ impl Scene {
         self.add([self.revoke(&ROOT, &puppet)]);
     }
 
-    /// Of a key with so many enrollments that all marks are searched.
+    /// Adds the revocation of a key with so many enrollments that all markers are searched.
     fn add_large_fall(&self) {
         let puppet = self.enroll(&ROOT, Role::Admin);
         let mut terms = puppet.enrollment().as_enrollment().unwrap().clone();
@@ -152,7 +152,7 @@ fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
     let scene = Scene::new();
     let mut lost = Vec::new();
     for pieces_by_maintenance in [0, 0, 1, 2] {
-        // Whatever work is under way when the wait begins knows nothing of the last orphan.
+        // Whatever work is under way when the wait begins knows nothing of the last unattached revocation.
         scene.add_large_fall();
         (0..pieces_by_maintenance)
             .for_each(|_| _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true));
@@ -207,7 +207,7 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
     assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
 }
 
-/// With more slots than a commit marks, the store does not know what that fall has cut off.
+/// With more slots than one commit gives markers to, the store does not know what that revocation has cut off.
 #[test]
 fn a_fall_calls_for_no_search_of_the_marks_elsewhere() {
     let scene = Scene::new();

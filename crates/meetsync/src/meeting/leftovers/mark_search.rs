@@ -1,8 +1,9 @@
 //! Fetches the revoked keys that a peer's account leaves unnamed, where only the peer is full.
 //!
-//! The meeting leaves such a subtree out, so the side with room searches its marks alone, in one direction. It asks about
-//! a few spans at a time. The peer lists its marks there, or divides the span and gives a fingerprint of each part. Parts that
-//! are alike are passed over, so a meeting gains from all that earlier ones brought, with whichever peer.
+//! The meeting leaves such a subtree out, so the side with room searches its markers alone, in one direction. It asks
+//! about a few spans at a time. The peer lists its markers there, or divides the span and gives a fingerprint of each
+//! part. Parts that are alike are passed over, so a meeting gains from all that earlier ones brought, with whichever
+//! peer.
 
 use std::collections::VecDeque;
 
@@ -21,22 +22,22 @@ use crate::store::{self, Item, Subtree, SubtreeSet, View};
 
 /// Its number on the wire.
 pub const NUMBER: u8 = 68;
-/// The most marks that are listed, or wanted, at once.
+/// The most markers that are listed, or wanted, at once.
 const MAX_LISTED: usize = 256;
 /// The most questions that are open at once. All that their lists can call for fits the peer's queue.
 pub const MAX_QUESTIONS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MarkMessage {
-    /// Which marks the receiver has in this span.
+    /// Which markers the receiver has in this span.
     Ask(WireSpan),
     /// These.
     Listed(List<ShortId>),
-    /// Too many to list. Each part has its end, and the fingerprint of its marks.
+    /// Too many to list. Each part has its end, and the fingerprint of its markers.
     Parts(List<(Bound, [u8; 16])>),
     /// The sender lacks these.
     Want(List<ShortId>),
-    /// The sender has asked for all that it wants of the first so many accounts.
+    /// The sender has asked for all that it wants of this many accounts, counted from the first.
     Through(u8),
 }
 
@@ -50,7 +51,7 @@ pub struct MarkSearch {
     most_asked: usize,
     /// How many may be open now. It grows only while the lists bring nothing, so that the subtrees keep their turns.
     window: usize,
-    /// Some marks are wanted, and no question has followed. Only the answer to one shows that they have all come.
+    /// Some markers are wanted, and no question has followed. Only the answer to one shows that they have all come.
     has_just_wanted: bool,
     /// A span had no place in the queue.
     pub has_skipped: bool,
@@ -166,12 +167,12 @@ pub fn bytes_of<'s>(spans: impl IntoIterator<Item = &'s Span>) -> usize {
     spans.into_iter().map(|span| size_of::<Span>() + span.start.len() + span.end.len()).sum()
 }
 
-/// Refuses a list of marks that is too long.
+/// Refuses a list of markers that is too long.
 pub fn few(marks: &[ShortId]) -> Result<&[ShortId]> {
     if marks.len() <= MAX_LISTED { Ok(marks) } else { Err(Failure::Protocol("it lists too many marks")) }
 }
 
-/// What the side that is full says to [`MarkMessage::Ask`]. It lists only the marks that are `kept` by the asker.
+/// What the side that is full says to [`MarkMessage::Ask`]. It lists only the markers that are `kept` by the asker.
 pub fn answer(view: &View, span: &Span, salt: &[u8; 32], kept: &Spans) -> store::Result<MarkMessage> {
     if !kept.overlaps(span) {
         return Ok(MarkMessage::Listed(List::default()));
@@ -205,7 +206,7 @@ pub fn answer(view: &View, span: &Span, salt: &[u8; 32], kept: &Spans) -> store:
     Ok(MarkMessage::Parts(described.collect::<store::Result<_>>()?))
 }
 
-/// What to send for a wanted mark: its enrollment, which takes the revocation along.
+/// What to send for a wanted marker: its enrollment, which takes the revocation along.
 pub fn enrollments(view: &View, mark: &ShortId) -> store::Result<Vec<Item>> {
     let is_of_enrollment =
         |item: &Item| Tier::of(&item.address).holds_marks() && !address::chain_at(&item.address).is_empty();

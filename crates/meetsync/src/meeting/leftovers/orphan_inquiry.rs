@@ -1,7 +1,9 @@
-//! An **inquiry** turns the swap of orphans round: a side names its own dead keys, and is told which are revoked.
+//! An **inquiry** turns the swap of unattached revocations round: a side names its own dead keys, and is told which of
+//! them are revoked.
 //!
-//! It stands in for names that are left unheard. So what it costs does not grow with the peer's orphans, and a thief's
-//! flood of those hides none that is paid for. `journal/bugs/bug-146-a-large-dead-subtree.md` has the reasons.
+//! An inquiry stands in for the names of an offer that the side has not received. So its cost does not grow with the
+//! peer's unattached revocations, and a thief's flood of those hides none that is prepaid.
+//! `journal/bugs/bug-146-a-large-dead-subtree.md` has the reasons.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -17,11 +19,12 @@ use crate::meeting::limits::{
 use crate::meeting::message::MoreOrphans;
 use crate::meeting::{Failure, Host, Result};
 
-/// Only an inquiry that has found something gets beyond the first, and only then are the others listed.
+/// How many dead keys are listed at first. Only an inquiry that has found something gets beyond those, and only then
+/// are the others listed.
 const FIRST_LISTED: usize = INQUIRIES_IN_VAIN * KEYS_IN_INQUIRY;
 const MOST_LISTED: usize = MAX_INQUIRIES * KEYS_IN_INQUIRY;
 
-/// Two keys may have one hint, which costs a name in vain. It is salted, so a thief cannot aim for that.
+/// Two keys may have the same hint, which wastes one name. The hint is salted, so a thief cannot aim for that.
 fn hint(salt: &[u8; 32], key: &ShortId) -> [u8; 3] {
     let factor = u64::from_le_bytes(salt.as_chunks().0[1]) | 1;
     u64::from_le_bytes(*key).wrapping_mul(factor).to_be_bytes().as_chunks().0[0]
@@ -64,9 +67,9 @@ pub struct Inquiry {
     salt: [u8; 32],
     peer: Option<Key>,
     more: MoreOrphans,
-    /// This side holds all the orphans that the peer's chosen names leave out.
+    /// This side holds all the unattached revocations that the peer's chosen names leave out.
     has_the_rest: bool,
-    /// The pages of strangers that are heard only if the peer finds a signer in them that is known here.
+    /// The pages of unknown signers. They are fetched only if the peer finds a signer in them that is known here.
     skipped: BTreeSet<ShortId>,
     /// The keys that are still to be asked about, once they have been listed, and those of the open question.
     keys: Option<Vec<ShortId>>,

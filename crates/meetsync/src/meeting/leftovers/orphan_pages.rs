@@ -1,4 +1,5 @@
-//! Which pages of a peer's offer of orphans are asked for, and in which order their names are gone through.
+//! Which pages of a peer's offer of unattached revocations are asked for, and in which order their names are gone
+//! through.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
@@ -21,7 +22,8 @@ pub struct Lot {
     kind: Kind,
 }
 
-/// The pages of large groups that are heard only if orphans that are paid for turn up. Each of those comes only once.
+/// The pages of large groups that are fetched only if prepaid revocations turn up. Each such revocation comes only
+/// once.
 #[derive(Default)]
 pub struct Reserve {
     groups: VecDeque<Vec<ShortId>>,
@@ -73,8 +75,8 @@ impl Lot {
         Self { unheard, ..Self::default() }
     }
 
-    /// How many more that are not paid for may be asked for, if so many of those `asked` are `unpaid`. A large group gets no
-    /// more of one meeting than any other.
+    /// How many more revocations that are not prepaid may be asked for, if `unpaid` of those `asked` so far are not. A
+    /// large group gets no more of one meeting than any other group.
     pub fn most_wanted(&self, asked: &BTreeSet<ShortId>, unpaid: usize, caps: &Caps) -> usize {
         let asked_here = || self.names.iter().filter(|name| asked.contains(&name.key)).count();
         match self.kind {

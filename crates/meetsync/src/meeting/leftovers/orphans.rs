@@ -1,10 +1,13 @@
-//! Swaps the orphans, once all else has been asked about. `ingest/orphans` says what they are, and which may cross.
+//! Swaps the unattached revocations, once all else has been asked about. `ingest/orphans` says what they are, and which
+//! may cross.
 //!
 //! The follower tells the leader a fingerprint of its revoked keys. If the leader never has the same, there is a
-//! **round**: each side names its orphans, and asks for those that it lacks. No answer rests on an orphan until its key
-//! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
-//! One that ends before the round is partial only if the two have told each other that they hold the same orphans.
-//! Listing them can take seconds after a flood, so the first round waits until that is done or holds up nothing else.
+//! **round**: each side names its unattached revocations, and asks for those that it lacks.
+//!
+//! No answer rests on an unattached revocation until its key is enrolled, so agreements do not wait for the round. But
+//! without it the meeting is not complete, and nobody catches up. A meeting that ends before the round is partial only
+//! if the two sides have told each other that they hold the same unattached revocations. Listing those can take seconds
+//! after a flood, so the first round waits until the listing is done or holds up nothing else.
 //!
 //! A new device answers long before all has been asked about. So it has an **early** round with the key that briefs it.
 
@@ -28,7 +31,7 @@ use crate::meeting::{Failure, Host, Result, Side};
 use crate::platform::work;
 use crate::store::Position;
 
-/// One when the leader has stopped asking, and one for what has changed until all else was done.
+/// One round when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
 
 type Fingerprint = [u8; 16];
@@ -51,9 +54,10 @@ pub struct OrphanSwap {
     is_needless: bool,
     /// The last fingerprint that the follower has told.
     followers: Option<Fingerprint>,
-    /// The leader's and the follower's, when the last round began.
+    /// The leader's and the follower's fingerprints, when the last round began.
     at_last_round: Option<(Fingerprint, Option<Fingerprint>)>,
-    /// What the leader's would be if only this meeting's orphans had come since. `None` once others are known to have.
+    /// What the leader's fingerprint would be if only this meeting's revocations had come since. `None` once others are
+    /// known to have come.
     expected: Option<Fingerprint>,
     rounds: usize,
     early: Early,
@@ -62,13 +66,16 @@ pub struct OrphanSwap {
     pub has_agreed_on_falls: bool,
     /// The live admins and devices have crossed too.
     pub knows_signers: bool,
-    /// An orphan has found no room before that, and may find some once its signer or others have crossed.
+    /// An unattached revocation has found no room before that, and may find some once its signer or others have
+    /// crossed.
     lacked_signers: bool,
-    /// Before the first round: a fingerprint of this side's orphans, the last that it has told, and the peer's.
+    /// Before the first round: a fingerprint of this side's unattached revocations, the last that it has told, and the
+    /// peer's.
     held: Option<Fingerprint>,
     held_as_told: Option<Fingerprint>,
     held_by_peer: Option<Fingerprint>,
-    /// The reads that this meeting has spent on the list while it had other things to do, and the facts that pay for them.
+    /// The reads that this meeting has spent on the list while it had other things to do, and the new facts that
+    /// justify them.
     listing_reads: u64,
     new_facts: u64,
     /// The end of the view whose list it has worked for since it had nothing else to do.
@@ -92,11 +99,11 @@ pub struct OrphanSwap {
     /// Those that this side has asked for, and those that the peer has.
     asked: BTreeSet<ShortId>,
     served: BTreeSet<ShortId>,
-    /// How many of the first are not paid for.
+    /// How many of the revocations that this side has asked for are not prepaid.
     unpaid: usize,
     /// The same below each revoked key, since the first usual round began. A second round may offer others from there.
     unpaid_below: BTreeMap<Key, usize>,
-    /// Either side has declined an orphan for that reason.
+    /// Either side has declined an unattached revocation for that reason.
     pub is_disk_full: bool,
     /// The revocations that were sent, and those that were new here.
     pub sent: u64,
@@ -188,7 +195,7 @@ impl OrphanSwap {
     }
 
     /// For a follower whose leader will not stop asking. It calls for the early round, and needs no other once all
-    /// `is_agreed` and both sides hold the same orphans.
+    /// `is_agreed` and both sides hold the same unattached revocations.
     pub fn do_without_last_round(&mut self, is_agreed: bool) {
         if self.may_page_subkeys
             && !std::mem::replace(&mut self.is_hurried, true)
@@ -214,7 +221,7 @@ impl OrphanSwap {
         self.rounds > 0 || self.early == Early::Over
     }
 
-    /// Whether this side has the orphans that the peer held at link-up, as far as a round brings them.
+    /// Whether this side has the unattached revocations that the peer held at link-up, as far as a round brings them.
     pub fn has_peers(&self) -> bool {
         let has_them_early = self.early == Early::Over && !self.lacked_signers;
         !self.is_disk_full && (has_them_early || self.has_had_round() || self.is_none_lacking())
@@ -235,12 +242,12 @@ impl OrphanSwap {
         self.has_news && !self.is_needless && self.rounds < MAX_ROUNDS
     }
 
-    /// Whether it is known before any round that neither side lacks an orphan of the other.
+    /// Whether it is known before any round that neither side lacks an unattached revocation of the other.
     pub fn is_none_lacking(&self) -> bool {
         self.is_needless || (self.held.is_some() && self.held == self.held_by_peer)
     }
 
-    /// Takes this side's orphans anew, from the first time that this `is_due`.
+    /// Takes this side's unattached revocations anew, from the first time that this `is_due`.
     pub fn review(&mut self, host: &Host, is_due: bool, new_facts: u64) -> Result<()> {
         self.new_facts = new_facts;
         if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
@@ -343,8 +350,9 @@ impl OrphanSwap {
                     && has_changed
                     && ![both.1, self.expected].contains(&Some(both.0))
                 {
-                    // A side that has heard of a sponsor's fall drops the revocations below it, which the other may not
-                    // have named yet. This goes ahead of the last agreement, with which the follower would be complete.
+                    // A side that has heard that a sponsor is revoked drops the revocations below that sponsor, which
+                    // the other side may not have named yet. This message goes ahead of the last agreement, with which
+                    // the follower would be complete.
                     let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
                     let place = place.map_or(0, |last| last + 1);
                     outgoing.splice(
@@ -562,7 +570,7 @@ impl OrphanSwap {
         (round.pages_awaited == 0).then(|| self.ask_on(host)).into_iter().collect()
     }
 
-    /// Each orphan is served once, so a peer cannot ask without end.
+    /// Each unattached revocation is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<OrphanMessage>> {
         let is_offered = |key| self.offer.keys.contains(key) || self.subkeys.keys.contains(key);
         if keys.is_empty()
@@ -607,7 +615,7 @@ impl OrphanSwap {
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
         self.lacked_signers |= taken.left_strangers && !self.knows_signers;
-        // A request's worth goes to the home, also if the first names were fewer.
+        // A request's worth goes to the write-ahead log, also if the first names were fewer.
         let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE;
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
             round.wanted.clear();
@@ -624,7 +632,7 @@ impl OrphanSwap {
         Ok(taken)
     }
 
-    /// Asks for the next orphans, or else for the next pages, or else about its dead keys.
+    /// Asks for the next unattached revocations, or else for the next pages, or else about its dead keys.
     fn ask_on(&mut self, host: &Host) -> Result<OrphanMessage> {
         let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
         round.awaited.clear();
@@ -649,7 +657,7 @@ impl OrphanSwap {
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
                 let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid, host.caps());
-                // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
+                // The keys keep the fair order of the offer, so that no flood goes ahead because it is prepaid.
                 let (wanted, left_strangers) = host.ledger.wanted_orphans(&new, &host.pause())?;
                 self.lacked_signers |= left_strangers && !self.knows_signers;
                 for orphan in wanted {

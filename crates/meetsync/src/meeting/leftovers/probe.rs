@@ -1,8 +1,8 @@
 //! Probes: asks for the revocations of the keys that this device has trusted longest.
 //!
-//! Only the receiver knows which revocations matter to it. So where a subtree is full, or has too many
-//! revocations to reconcile soon, it names the keys that it trusts there, sponsor by sponsor and oldest
-//! first. It names keys instead of marks, since the peer may hold a revocation without the enrollment.
+//! Only the receiver knows which revocations matter to it. So where a subtree is full, or has too many revocations to
+//! reconcile soon, it names the keys that it trusts there, sponsor by sponsor and oldest first. It names keys instead
+//! of markers, since the peer may hold a revocation without the enrollment.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -187,13 +187,12 @@ pub fn trusted_among(host: &Host, named: &[ShortId]) -> Result<Vec<Key>> {
     Ok(trusted)
 }
 
-/// What to send for a probed key prefix: for each revoked key that has it, the first mark, or else the
-/// revocation.
+/// What to send for a probed key prefix: for each revoked key that has it, the first marker, or else the revocation.
 pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
     view.revoking_any(prefix)?.map(|revoking| first_mark(view, revoking?)).flatten_ok().collect()
 }
 
-/// The first mark of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
+/// The first marker of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
 pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
     let slots = revoking
         .fact

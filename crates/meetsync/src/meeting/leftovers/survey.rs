@@ -69,7 +69,7 @@ impl Survey {
         }
     }
 
-    /// Drops the enrollments that are agreed on together with their marks.
+    /// Drops the enrollments that are agreed on together with their markers.
     pub fn pass_over_agreed(&mut self, progress: &MeetingProgress) {
         for marks in [Tier::RevokedMembers, Tier::RevokedSubkeys].map(|tier| progress.agreed_in(&tier.span()))
         {

@@ -32,7 +32,7 @@ use crate::trust::{Grant, Trust};
 /// A listener that has admitted this device may send an empty account, a fingerprint, three questions twice, its full
 /// subtrees and a window of revocations before it is admitted in turn.
 const MAX_EARLY_MESSAGES: usize = 21;
-/// So many of the final revocations are those of keys that this device enrolled, subkeys among them.
+/// This many of the final revocations are those of keys that this device enrolled, subkeys among them.
 const OWN_FINAL_REVOCATIONS: usize = 8;
 const REVOKED: &str =
     "the peer is revoked; if it is in safe hands, a trusted admin can rescue it under a fresh key";
@@ -49,7 +49,7 @@ pub enum Admission {
     /// It may yet show a chain.
     Unknown,
     Refused {
-        /// One for each fallen chain, as far as they are at hand. The first decides.
+        /// One revocation for each chain that is cut off, as far as they are at hand. The first decides.
         revocations: Vec<Fact>,
         listening: bool,
         reason: &'static str,
@@ -66,7 +66,8 @@ impl Admission {
         matches!(self, Self::Full(_) | Self::Refused { listening: true, .. })
     }
 
-    /// Refuses a peer whose `chains` have all fallen. If it were not told of one, it would go on answering.
+    /// Refuses a peer whose `chains` are all cut off. If the peer were not told about one of them, it would go on
+    /// answering.
     pub fn refused_for(host: &Host, trust: &Trust, chains: &[Subtree]) -> Result<Self> {
         let proofs = chains.iter().map(|chain| proof_of_fall(host, trust, chain)).flatten_ok();
         let revocations = proofs.process_results(|all| all.unique_by(Fact::id).take(MAX_CHAINS).collect())?;
@@ -159,7 +160,7 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
 }
 
 /// The highest revocation on `chain` among the facts `shown`, behind the enrollments down to its key, if that key is
-/// unknown here and has no fallen key above it. By itself the revocation would be dropped, and its key's thief let in.
+/// unknown here and has no revoked key above it. By itself the revocation would be dropped, and its key's thief let in.
 /// This gives a peer nothing: without the revocation, that part of its chain would have been taken as live.
 fn fall_shown(host: &Host, trust: &Trust, chain: &[Fact], shown: &[Fact]) -> Result<Option<Vec<Fact>>> {
     for (place, enrollment) in chain.iter().enumerate() {
@@ -212,7 +213,8 @@ pub fn sound_grants(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
     Ok(sound)
 }
 
-/// Those, or else its others as a member, even if they are cut off: a subkey's chain earns it no hearing.
+/// The sound grants, or else its other grants as a member, even if they are cut off. A peer would not listen to a
+/// subkey's chain.
 fn grants_to_show(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
     let (owner, mut grants) = (host.link_key.owner(), sound_grants(host, trust)?);
     if grants.is_empty() {
@@ -269,7 +271,7 @@ pub struct Taken {
     pub is_declined: bool,
 }
 
-/// Stores those of some revocations from a peer that may be anyone whose keys are trusted.
+/// Of some revocations from a peer that may be anyone, stores those whose keys are trusted.
 pub fn take_revocations(host: &Host, sent: &[ByteBuf]) -> Result<Taken> {
     let facts = sent.iter().filter_map(|bytes| Fact::decode(bytes).ok());
     let taken = eager::take_revocations(host, facts)?;
@@ -315,7 +317,7 @@ pub fn next_final_revocations(first: ByteBuf, waiting: &mut VecDeque<Message>, l
     some
 }
 
-/// Whether the revocation of a trusted key was verified in vain.
+/// Whether the revocation of a trusted key was verified and found to be false.
 pub fn is_forged(delivery: &Delivery) -> bool {
     delivery.new == 0 && delivery.obstacle != Some(Obstacle::Refused(Refusal::DiskFull))
 }

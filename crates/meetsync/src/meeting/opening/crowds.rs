@@ -1,9 +1,9 @@
-//! A second sketch of the marks, which leaves out the **crowds**: the subtrees that most of the latest revocations came
-//! from, if they have more than can be named. `journal/decisions/live-thief.md` has the reasons.
+//! A second sketch of the markers, which leaves out the **crowds**: the subtrees that most of the latest revocations
+//! came from, if they have more than can be named. `journal/decisions/live-thief.md` has the reasons.
 //!
-//! While a flood of revocations goes round, no announced sketch can be decoded, and every meeting would have to find the
-//! same subtree again. A crowd is only a guess at where the difference lies. It changes the order of the work, and never
-//! what crosses or is agreed, so honest bulk work may be one too.
+//! While a flood of revocations goes round, no announced sketch can be decoded, and every meeting would have to find
+//! the same subtree again. A crowd is only a guess at where the difference lies. It changes the order of the work, and
+//! never what crosses or is agreed, so honest bulk work may be one too.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ const NAMED: usize = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Apart {
     pub crowds: List<Subtree>,
-    /// The first cells of the sketch of all the other marks of roots, admins and devices.
+    /// The first cells of the sketch of all the other markers of roots, admins and devices.
     pub cells: ByteBuf,
 }
 
@@ -48,7 +48,7 @@ impl Apart {
         self.cells.len() + self.crowds.0.iter().map(crowd).sum::<usize>()
     }
 
-    /// How the marks differ outside its crowds, if its sketch shows that.
+    /// How the markers differ outside its crowds, if its sketch shows that.
     pub(super) fn decode(&self, view: &View) -> Result<Option<Difference>> {
         let List(crowds) = &self.crowds;
         let can_be = crowds.len() <= MAX_CROWDS && crowds.iter().all(|crowd| crowd.len() <= MAX_CHAIN + 1);

@@ -53,7 +53,7 @@ impl Meeting {
     }
 }
 
-/// The frames for a peer that has so many revocations fewer. Their keys then count as `announced`.
+/// The frames for a peer that has `lacking` revocations fewer. Their keys then count as `announced`.
 fn pack(view: &View, announced: &mut Announced, lacking: usize) -> store::Result<Vec<Vec<u8>>> {
     let most = announced.keys.len() + FLIGHT_FRAMES * FLIGHT_REVOCATIONS_AT_ONCE;
     let (mut rewind, mut count) = (Rewind::new(view, announced.log_end)?, 0);

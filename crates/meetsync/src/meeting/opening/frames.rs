@@ -17,7 +17,7 @@ use crate::meeting::limits::{FLIGHT_FRAME_BYTES, MAX_GUESSED_REVOCATIONS, PADDED
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const NONCE_BYTES: usize = 16;
-/// So many of them stay random in a nonce that invites a flight. The others are a hash of those and a count.
+/// This many bytes stay random in a nonce that invites a flight. The others are a hash of those and a count.
 const RANDOM_BYTES: usize = 11;
 const TAG_BYTES: usize = 16;
 /// RFC 8439 spends the first block of the key stream on the key of the tag.
@@ -111,7 +111,7 @@ impl Opening {
         self.of_echo()?.decrypt(&Default::default(), frame).map(drop).map_err(|_| FOREIGN)
     }
 
-    /// Makes this side's nonce show its `count` of marks to members. It must not have been used yet.
+    /// Makes this side's nonce show its `count` of markers to members. It must not have been used yet.
     pub fn invite_flight(&mut self, count: u32) {
         self.own = self.inviting(&self.own, count);
     }

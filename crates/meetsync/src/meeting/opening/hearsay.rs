@@ -6,7 +6,7 @@ use crate::meeting::Host;
 /// Its number on the wire.
 pub const NUMBER: u8 = 65;
 
-/// `None` if this device has not caught up, or has had a second word on every key.
+/// `None` if this device has not caught up, or has had an independent witness for every key.
 pub fn of(host: &Host) -> Option<Hearsay> {
     // In this order, since the signer is noted before the store catches up.
     let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.seals().provided_by());

@@ -14,14 +14,15 @@ use crate::trust::Grant;
 pub struct OwnChains {
     pub chains: Vec<Subtree>,
     pub as_of: Duration,
-    /// A key on one of them has refused this device as fallen, without proof. It could as well have revoked it.
+    /// A key on one of the chains has refused this device as revoked or cut off, without proof. That key could as well
+    /// have revoked it.
     pub is_disowned: bool,
 }
 
 #[derive(Default)]
 pub struct OwnStanding {
     has_shown_chain: bool,
-    /// From before the peer could tell it of their fall.
+    /// This device's chains, from before the peer could tell it that they are cut off.
     chains: Option<OwnChains>,
     has_heard_reasons: bool,
     refused: Option<bool>,
@@ -53,7 +54,8 @@ impl OwnStanding {
         admission::take_reasons(host, reasons, &self.chains(host)?.chains)
     }
 
-    /// The chains that a refusal's revocation cuts. It does not fail, since the revocation must still reach the home.
+    /// The chains that a refusal's revocation cuts. It does not fail, since the revocation must still reach the
+    /// write-ahead log.
     pub fn chains_cut_by(&mut self, host: &Host, revocation: &[u8], refuser: Option<Key>) -> OwnChains {
         let mut own = self.chains(host).unwrap_or_default();
         let is_above =

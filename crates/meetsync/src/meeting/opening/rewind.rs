@@ -1,8 +1,8 @@
-//! Goes back through a device's latest revocations of members, to work out which marks it had before them. A peer that
-//! lacks just those revocations has those marks now.
+//! Goes back through a device's latest revocations of members, to work out which markers it had before them. A peer
+//! that lacks just those revocations has those markers now.
 //!
-//! Each revocation added a mark. But that of an admin also cut off all the marks below it, so the counts of two devices
-//! do not by themselves show how many revocations lie between them.
+//! Each revocation added a marker. But that of an admin also cut off all the markers below it, so the counts of two
+//! devices do not by themselves show how many revocations lie between them.
 
 use std::collections::HashSet;
 
@@ -11,7 +11,7 @@ use crate::meeting::codec::{ShortId, short};
 use crate::store::address::{self, Tier};
 use crate::store::{EnrollmentFilter, Position, Record, Result, Subtree, View};
 
-/// How many cut-off marks are looked at in all.
+/// How many cut-off markers are looked at in all.
 const MOST_RESTORED: usize = 4096;
 
 pub struct Rewind<'a> {
@@ -19,11 +19,11 @@ pub struct Rewind<'a> {
     records: Box<dyn Iterator<Item = Result<Record>> + 'a>,
     /// The revocations that have been read, the last to arrive first.
     steps: Vec<Step>,
-    /// So many of those have been undone.
+    /// How many of those have been undone.
     undone: usize,
-    /// How many of the undone have a mark now.
+    /// How many of the undone have a marker now.
     marks: usize,
-    /// The cut-off marks that were live before the undone revocations.
+    /// The cut-off markers that were live before the undone revocations.
     pub restored: HashSet<ShortId>,
 }
 
@@ -68,7 +68,7 @@ impl<'a> Rewind<'a> {
         &self.steps[..self.undone]
     }
 
-    /// By how much the undone revocations have raised the count of marks.
+    /// By how much the undone revocations have raised the count of markers.
     pub fn gain(&self) -> i64 {
         self.marks as i64 - self.restored.len() as i64
     }

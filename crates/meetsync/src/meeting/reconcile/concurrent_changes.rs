@@ -15,7 +15,7 @@ use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Named, View};
 
-/// Members and their marks change far less than the rest.
+/// Members and their markers change far less than the rest.
 const CELLS_FOR_MEMBERS: usize = 256;
 
 pub struct ConcurrentChanges {

@@ -225,7 +225,7 @@ impl OpenSpan {
         }
     }
 
-    /// So many bytes that have crossed do not make it overdue.
+    /// Allows for `bytes` that have crossed, so that they do not make the span overdue.
     pub fn allow_for(&mut self, bytes: u64) {
         if let SpanState::Moving(moving) = &mut self.state {
             moving.overdue_at += bytes;

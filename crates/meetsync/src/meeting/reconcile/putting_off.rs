@@ -17,7 +17,8 @@ use crate::store::View;
 use crate::store::address::{self, Address, Span, Tier};
 use crate::store::sums::Counts;
 
-/// So many are put off, and as many more as the meeting makes steps. One that cannot finish then goes on in the usual way.
+/// This many questions are put off, and as many more as the meeting makes steps. A meeting that cannot finish then goes
+/// on in the usual way.
 const FIRST_PUT_OFF: u64 = 256;
 
 #[derive(Default)]

@@ -26,7 +26,8 @@ impl Summary {
         let (view, parameters, spans) =
             (context.view()?, context.parameters, context.progress.kept_by_both());
         let besides_items = if context.progress.is_limited() {
-            // Their revoked keys always differ. Of those that have no mark in these spans, only the orphans cross.
+            // Their revoked keys always differ. Of those that have no marker in these spans, only the unattached
+            // revocations cross.
             let ledger = context.host.ledger;
             let Some(orphans) = ledger.orphan_list.digest(ledger.store(), LISTING_READS)? else {
                 return Ok(None);

@@ -1,10 +1,12 @@
 //! Lets a device that cannot read its store fetch revocations that are older than those it was handed.
 //!
-//! The peer names its revoked keys, as a refused carrier does in its [last words](super::last_words). The device asks for
-//! those that neither its home nor its second copy has, in as many turns as that takes. It checks each,
-//! and keeps only the key's name, which is enough to give no yes. The home's room for whole revocations stays free for news.
+//! The peer names its revoked keys, as a refused carrier does after its [final revocations](super::last_words). The
+//! device asks for those that neither its write-ahead log nor its second copy has, in as many turns as that takes. It
+//! checks each revocation, and keeps only the key's name, which is enough to give no yes. So the write-ahead log's room
+//! for whole revocations stays free for news.
 //!
-//! It ends each turn with an empty list of names. Every release answers that, so one that names nothing holds nothing up.
+//! The device ends each turn with an empty list of names. Every release answers that, so a peer that names nothing
+//! holds nothing up.
 
 use std::collections::HashSet;
 
@@ -17,7 +19,7 @@ use crate::meeting::transfer::prefix;
 use crate::meeting::{Host, Result};
 
 /// What the peer may send beyond a stranger's limit once the fetching has begun: its names, and one turn's revocations.
-/// Each revocation that proves true is then paid back, which makes room for the next turn.
+/// The bytes of each revocation that proves true are then credited back, which makes room for the next turn.
 pub const ADVANCE_BYTES: usize = FURTHER_IN_ALL * size_of::<ShortId>() + FURTHER_BYTES + MAX_REVOCATION_BYTES;
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl Fetching {
         host.ledger.keep_names_of_fetched(&revocations, carrier);
         let doubts = host.ledger.doubts();
         let kept = revocations.iter().filter(|fact| name(fact).is_some_and(|name| doubts.has(&name)));
-        // The size of its name pays for the framing.
+        // The size of its name makes up for the framing.
         kept.map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum()
     }
 

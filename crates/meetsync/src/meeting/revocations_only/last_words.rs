@@ -1,8 +1,9 @@
-//! Lets a refused carrier hand over more than its final revocations, and learn that they are stored.
+//! Lets a refused carrier hand over more than its first final revocations, and learn that they are stored.
 //!
-//! Those are sent blindly, so they must be few. After them the two take turns. The carrier ends each of its turns by
-//! naming further revoked keys, or none. The refuser stores all that came before, and asks for those that it trusts.
-//! Then it asks for those that are cut off, such as the carrier's teammates, and last, once, for some that it does not know.
+//! The first ones are sent blindly, so they must be few. After them the two sides take turns. The carrier ends each of
+//! its turns by naming further revoked keys, or none. The refuser stores all that came before, and asks for the keys
+//! that it trusts. Then it asks for those that are cut off, such as the carrier's teammates, and last, once, for some
+//! that it does not know.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,7 +23,7 @@ use crate::store::Item;
 use crate::store::address::Tier;
 use crate::trust::{Standing, Trust};
 
-/// What may be read for the list of orphans while trusted keys wait.
+/// What may be read for the list of unattached revocations while trusted keys wait.
 const LISTING_READS: u64 = 512;
 
 /// The carrier's part.
@@ -88,7 +89,8 @@ impl Handing {
         Ok(names)
     }
 
-    /// The latest can all be one thief's. So the others are shared down the tree, and take turns with the orphans.
+    /// The latest can all be one thief's. So the others are shared down the tree, and take turns with the unattached
+    /// revocations.
     fn choose_earlier(&mut self, host: &Host) -> Result<VecDeque<ShortId>> {
         let (view, offer) = (host.view()?, host.offered_orphans()?);
         let orphans = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
@@ -103,7 +105,7 @@ impl Handing {
     }
 }
 
-/// The refuser's part. Only what the peer sends in vain is bounded: an enrolled key can be revoked just once.
+/// The refuser's part. Only the peer's useless bytes are bounded, since an enrolled key can be revoked just once.
 pub struct Hearing {
     names_left: usize,
     /// The trusted and the cut-off keys that were named and have not come.
@@ -117,9 +119,10 @@ pub struct Hearing {
     left: usize,
     /// The peer has been asked for some, and none of them has come since.
     is_unanswered: bool,
-    /// After that nothing more is asked for, so a thief can have only one message verified in vain.
+    /// A revocation has failed its check. Nothing more is asked for after that, so a thief can waste the verification
+    /// of only one message.
     has_failed: bool,
-    /// The disk has declined a revocation. That may not even be in the home.
+    /// The disk has declined a revocation. That may not even be in the write-ahead log.
     pub has_declined: bool,
 }
 
@@ -248,7 +251,7 @@ impl Hearing {
         for (short, fact) in sent {
             let now = standing(&trust, &short)?;
             if now == Standing::Revoked || (now == Standing::CutOff && were_trusted.contains(&short)) {
-                // The size of its name pays for the framing.
+                // The size of its name makes up for the framing.
                 heard.useful_bytes += file::entry_bytes(fact) + size_of::<ShortId>();
             }
         }

@@ -15,7 +15,7 @@ use crate::meeting::transfer::prefix;
 use crate::meeting::{Host, Result};
 use crate::store::address::Tier;
 
-/// So many of the most needed revocations go in every meeting.
+/// This many of the most needed revocations go in every meeting.
 const ALWAYS_SENT: usize = 64;
 
 /// All that this side says unasked.
@@ -27,7 +27,7 @@ pub fn messages(host: &Host, salt: &[u8; 32]) -> Result<impl Iterator<Item = Mes
     Ok(eager::push(&chosen).chain([Message::Refuse { revocation: Default::default(), listening: true }]))
 }
 
-/// The revocations of enrolled keys are shared down the tree, and take turns with the orphans.
+/// The revocations of enrolled keys are shared down the tree, and take turns with the unattached revocations.
 fn drawn(host: &Host, salt: &[u8; 32]) -> Result<Vec<Fact>> {
     let (view, offer) = (host.view()?, host.offered_orphans()?);
     let tiers = [Tier::RevokedMembers, Tier::RevokedSubkeys];

@@ -62,7 +62,7 @@ impl Refusing {
             + self.handing.as_deref().map_or(0, Handing::memory_bytes)
     }
 
-    /// Choosing the names reads every mark, so only a trusted peer may [fetch](super::fetching).
+    /// Choosing the names reads every marker, so only a trusted peer may [fetch](super::fetching).
     fn serve(&mut self, host: &Host, wanted: &[ShortId]) -> Result<Vec<Message>> {
         if let Some(handing) = &mut self.handing {
             return Ok(handing.answer(host, wanted)?.unwrap_or_default());

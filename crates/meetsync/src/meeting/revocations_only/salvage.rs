@@ -1,8 +1,8 @@
-//! Lets a device that cannot read its store hand on all its revocations, from the home and the second copy.
+//! Lets a device that cannot read its store hand on all its revocations, from the write-ahead log and the second copy.
 //!
-//! It names them a part at a time, as a refused carrier does in its [last words](super::last_words), and the peer asks
-//! for those that it needs. A peer hears only so many names in one call. So the latest come first, and each call goes on
-//! from another place among the rest.
+//! The device names them a part at a time, as a refused carrier does after its [final revocations](super::last_words),
+//! and the peer asks for those that it needs. A peer takes only a limited number of names in one call. So the latest
+//! come first, and each call goes on from another place among the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use crate::meeting::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FUR
 use crate::meeting::message::{LastWords, Message};
 use crate::meeting::transfer::prefix;
 
-/// So many of the second copy's last parts are named in every call.
+/// This many of the second copy's last parts are named in every call.
 const LATEST_PARTS: u64 = 3;
 /// A part that brings no new name costs a read all the same.
 const MAX_PARTS: usize = 32;

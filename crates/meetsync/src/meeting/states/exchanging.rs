@@ -142,6 +142,6 @@ impl Meeting {
 }
 
 fn is_broken(host: &Host, trust: &Trust, chain: &Subtree, has_news: bool) -> Result<bool> {
-    // A doubt does not move the log's end.
+    // An unstored revocation does not move the log's end.
     Ok(host.ledger.doubts().is_on(chain) || (has_news && !trust.is_live(chain)?))
 }

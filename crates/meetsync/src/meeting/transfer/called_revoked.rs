@@ -1,10 +1,10 @@
-//! A carrier tells of the revoked keys below it ahead of their revocations. It could revoke those keys anyway, so if the link
-//! goes in between, its word is enough to stop a yes.
+//! A carrier names the revoked keys below it ahead of their revocations. It could revoke those keys anyway, so if the
+//! link fails in between, its report is enough to stop a yes.
 //!
-//! It does not wait to learn which of them the peer lacks. Once a meeting turns out to be long, it gives an **account** of
-//! each sponsor at or below it: the names of all the revoked keys that this sponsor has enrolled, or else their digest.
-//! A digest leaves out whatever lies deeper, so a thief's flood changes none outside the thief's subtree.
-//! `journal/bugs/bug-7201-keys-below-a-carrier-that-are-not-named.md` has the reasons.
+//! The carrier does not wait to learn which of the revocations the peer lacks. Once a meeting turns out to be long, it
+//! gives an **account** of each sponsor at or below it: the names of all the revoked keys that this sponsor has
+//! enrolled, or else their digest. A digest leaves out whatever lies deeper, so a thief's flood changes no digest
+//! outside the thief's subtree. `journal/bugs/bug-7201-keys-below-a-carrier-that-are-not-named.md` has the reasons.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -25,7 +25,7 @@ use crate::store::{self, Item, Position, Subtree, View};
 
 /// The number of the optional message.
 pub const NUMBER: u8 = 79;
-/// The account of one tier has at most so many names and digests, and looks at so many sponsors.
+/// The account of one tier has at most this many names and digests, and looks at this many sponsors.
 pub const NAMES: usize = 256;
 pub const DIGESTS: usize = 8;
 const SPONSORS: usize = 512;
@@ -37,7 +37,7 @@ pub struct SponsorDigest {
     pub sponsor: Subtree,
     /// Otherwise they are admins and devices.
     pub are_subkeys: bool,
-    /// The salted fingerprint of the digest of their marks.
+    /// The salted fingerprint of the digest of their markers.
     pub fingerprint: [u8; 16],
 }
 
@@ -57,7 +57,7 @@ impl SponsorDigest {
         Ok(host.ledger.trust()?.live_grants(key)?.iter().any(|grant| grant.subtree() == self.sponsor))
     }
 
-    /// Whether this side is known to hold the same marks.
+    /// Whether this side is known to hold the same markers.
     fn is_held(&self, host: &Host, salt: &[u8; 32]) -> bool {
         let own = host.view().ok().and_then(|view| view.sum(&self.span(), &Digest::default()).ok());
         own.is_some_and(|own| own.fingerprint(salt) == self.fingerprint)
@@ -88,7 +88,7 @@ impl Told {
         }
     }
 
-    /// The account of a tier of marks, unless it has been given, or the two have agreed there.
+    /// The account of a tier of markers, unless it has been given, or the two have agreed there.
     pub fn account(
         &mut self,
         host: &Host,
@@ -118,7 +118,8 @@ impl Told {
         Ok(digests.into_iter().chain(naming(keys)).collect())
     }
 
-    /// Names the keys below this one whose marks are among `items`, if so many marks take long enough to be cut short.
+    /// Names the keys below this one whose markers are among `items`, if so many markers take long enough to be cut
+    /// short.
     pub fn ahead_of(&self, host: &Host, items: &[Item]) -> Result<Option<Message>> {
         let marks = || items.iter().filter(|item| Tier::of(&item.address).holds_marks());
         if marks().count() < MANY_REVOCATIONS {
@@ -145,8 +146,8 @@ fn names<'a>(view: &View, marks: impl IntoIterator<Item = &'a Item>) -> store::R
     Ok(keys)
 }
 
-/// The sponsors at or below `level` whose marks are not agreed, each with its number of marks. The nearest come first, and
-/// among those the ones with the fewest. So a thief takes no place from a sponsor that is as near as it is.
+/// The sponsors at or below `level` whose markers are not agreed, each with its number of markers. The nearest come
+/// first, and among those the ones with the fewest. So a thief takes no place from a sponsor that is as near as it is.
 fn sponsors(
     view: &View,
     progress: &MeetingProgress,
@@ -232,7 +233,7 @@ impl Heard {
         if !self.differing.is_empty() {
             let end = host.view().ok().map(|view| view.end());
             let has_grown = std::mem::replace(&mut self.compared_at, end) != end;
-            // A partial device holds only some of the marks in a span that it does not keep.
+            // A partial device holds only some of the markers in a span that it does not keep.
             let is_open = |span: Span| !progress.is_unkept_at(&span.start) && !progress.covers(&span);
             self.differing.retain(|it| is_open(it.span()) && !(has_grown && it.is_held(host, salt)));
         }
@@ -247,7 +248,7 @@ impl Heard {
     }
 }
 
-/// A peer's word, without any proof, that keys below it are revoked.
+/// A peer's report, without any proof, that keys below it are revoked.
 #[derive(Default)]
 pub struct Warning {
     pub peer: Subtree,

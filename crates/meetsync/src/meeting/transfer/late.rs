@@ -1,10 +1,10 @@
-//! Sends the facts that become accepted while a meeting is under way. They were in none of its sums, so they
-//! go out of turn.
+//! Sends the facts that become accepted while a meeting is under way. They were in none of its sums, so they go out of
+//! turn.
 //!
-//! A device has no mark for a revoked key until it holds a live enrollment of that key. So the marks can
-//! agree, the enrollment can arrive afterwards, and the peer would be left trusting the key. The same could
-//! happen if a new revocation took marks out of the sums before they had crossed. So either the revocation is
-//! sent ahead of anything else that this device says, or the peer is told not to rely on that subtree.
+//! A device has no marker for a revoked key until it holds a live enrollment of that key. So the markers can agree, the
+//! enrollment can arrive afterwards, and the peer would be left trusting the key. The same could happen if a new
+//! revocation took markers out of the sums before they had crossed. So either the revocation is sent ahead of anything
+//! else that this device says, or the peer is told not to rely on that subtree.
 //!
 //! Such a subtree is **taken up** again once the leader has no span open. All later sums have the facts that were held
 //! back, like those of a new meeting.
@@ -23,7 +23,7 @@ use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree}
 pub struct LateFacts {
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
-    /// Revoked keys that the peer has sent enrollments of. Those bytes have paid for one revocation each in
+    /// Revoked keys of which the peer has sent enrollments. Each of those enrollments earns the peer one revocation in
     /// reply.
     asked: BTreeSet<Key>,
     /// Pending facts that the peer's facts have made valid.
@@ -33,7 +33,7 @@ pub struct LateFacts {
     left_out: SubtreeSet,
     times_taken_up: usize,
     /// The store at link-up, or when subtrees were taken up. It is kept until the revocations of the keys that lacked
-    /// marks then have been sent.
+    /// markers then have been sent.
     at_first: Option<View>,
 }
 
@@ -44,8 +44,8 @@ pub struct DueFacts {
     pub is_owed: bool,
     /// Where the enrollments among them lie that had been pending.
     pub released: Vec<Range<Position>>,
-    /// The first bytes of revoked admins and devices that no agreement depends on. Their marks are to be queued, so that in
-    /// a long meeting the peer need not wait for the next.
+    /// The first bytes of revoked admins and devices that no agreement depends on. Their markers are to be queued, so
+    /// that in a long meeting the peer need not wait for the next.
     pub news: Vec<ShortId>,
     /// All the subtrees that had too many late facts, if that list has changed.
     pub left_out: Option<SubtreeSet>,
@@ -116,7 +116,7 @@ impl LateFacts {
                 released.extend(fact.as_enrollment().map(|_| record.at..record.end()));
             }
         }
-        // The sums lack these keys' marks, and could agree with those of a peer that trusts them.
+        // The sums lack these keys' markers, and could agree with those of a peer that trusts them.
         for key in self.at_first.take().iter().flat_map(View::unmarked_keys) {
             let key = key?;
             if let Some(first) = view.first_enrollment(&key)?
@@ -126,7 +126,7 @@ impl LateFacts {
                 items.extend(view.revoking(&key)?.map(|record| ItemRef::Mark(record.at)));
             }
         }
-        // The follower owes none of what follows. The leader may hang up before it arrives, and has then
+        // The follower need not deliver any of what follows. The leader may hang up before it arrives, and has then
         // agreed on nothing that it affects.
         let is_owed = !items.is_empty() || side == Side::Listener;
 

@@ -14,21 +14,23 @@ use crate::meeting::progress::MeetingProgress;
 use crate::store::address::Tier;
 use crate::store::{NewsKind, Position, Result, View};
 
-/// A peer looks up so many names of one message.
+/// A peer looks up this many names of one message.
 pub const NAMES_AT_ONCE: usize = 96;
-/// Each name that the peer asks for pays for so many more. The search would have spent as many bytes on that fact.
+/// Each name that the peer asks for allows this many more names. The search would have spent as many bytes on that
+/// fact.
 const NAMES_FOR_ASKED: u64 = 2;
-/// Besides, a source may name one for so many bytes of facts, which is a 64th of the link.
+/// Besides, a source may name one for this many bytes of facts, which is a 64th of the link.
 const BYTES_FOR_NAME: u64 = 512;
-/// That pays for so many of what was held before. Where the peer asks for none of those, the search takes over.
+/// That share allows this many names of what was held before. Where the peer asks for none of those, the search takes
+/// over.
 const NAMES_IN_VAIN: u64 = 256;
-/// Names are paid out in steps of so many bytes.
+/// The budget for names grows in steps of this many bytes.
 const BYTES_FOR_PAGE: u64 = 8 << 10;
-/// The peer may ask for so many of the last names.
+/// The peer may ask for this many of the last names.
 const OFFERED: usize = 2048;
 /// The walks pause while so much news waits for the link.
 const QUEUED_FOR_PAUSE: usize = 256;
-/// Beyond so many parts of the log, a walk joins its oldest two.
+/// Beyond this many parts of the log, a walk joins its oldest two.
 const PARTS_OF_WALK: usize = 16;
 
 pub struct Naming {
@@ -80,7 +82,7 @@ struct Source {
     of: Of,
     /// It has what arrives from elsewhere during the meeting, and otherwise what was held before.
     is_fresh: bool,
-    /// So many names cost nothing.
+    /// How many names it may give at first, outside any budget.
     first: u64,
     named: u64,
     asked: u64,
@@ -92,7 +94,7 @@ enum Of {
     Listed(NewsKind),
     /// The revocations in these parts of the log, of which the last is next.
     Revocations(Vec<Range<Position>>),
-    /// The store's queue of keys without marks, before this entry.
+    /// The store's queue of keys without markers, before this entry.
     Unmarked(u64),
 }
 
@@ -129,7 +131,7 @@ impl Naming {
     pub fn next_page(&mut self, context: &NamingContext) -> Page {
         let (mut page, end) = (Page::default(), context.view.end());
         let asked = self.sources.iter().map(|source| source.asked).sum();
-        // Each page waits for some word from the peer, so that no run of them fills the link.
+        // Each page waits for some message from the peer, so that no run of pages fills the link.
         let moved = context.moved_bytes;
         let is_due = self.last.is_none_or(|(moved_then, asked_then)| {
             asked > asked_then
@@ -202,7 +204,7 @@ impl Source {
             Of::Listed(_) => false,
             Of::Revocations(_) | Of::Unmarked(_) => context.queued_news > QUEUED_FOR_PAUSE,
         };
-        // No search finds an orphan.
+        // No search finds an unattached revocation.
         let paying = match (self.is_fresh, context.is_large, &self.of) {
             (false, false, _) => 0,
             (true, ..) | (.., Of::Unmarked(_)) => context.moved_bytes,

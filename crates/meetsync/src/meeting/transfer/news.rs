@@ -19,9 +19,9 @@ use crate::meeting::{Failure, Host, Result};
 use crate::store::{NewsKind, View};
 
 pub const NUMBER: u8 = 73;
-/// A peer that takes only one page looks up so many of its keys.
+/// A peer that takes only one page looks up this many of its keys.
 const KEYS_IN_ONLY_PAGE: usize = 32;
-/// So many of the peer's names are looked up in any case, and one more for so many bytes of facts that cross.
+/// This many of the peer's names are looked up in any case, and one more for this many bytes of facts that cross.
 const FIRST_LOOKUPS: u64 = 512;
 const BYTES_FOR_LOOKUP: u64 = 8;
 
@@ -125,7 +125,7 @@ impl News {
         Ok((!wanted.is_empty()).then_some(Message::News(NewsMessage::Want(List(wanted)))))
     }
 
-    /// Those of the peer's `names` that the facts on the link have paid for. An honest peer names no others.
+    /// Those of the peer's `names` that the facts on the link allow for. An honest peer names no others.
     fn take_paid_for<'n>(&mut self, names: &'n [ShortId], moved_bytes: u64) -> &'n [ShortId] {
         let paid_for = (FIRST_LOOKUPS + moved_bytes / BYTES_FOR_LOOKUP).saturating_sub(self.looked_up);
         let count = names.len().min(paid_for.min(NAMES_AT_ONCE as u64) as usize);

@@ -83,8 +83,8 @@ impl Reader {
         self.unpacker = None;
     }
 
-    /// If it fails, nothing of the batch is stored. Its revocations are kept only if the disk is to blame, or any
-    /// peer could fill the home of a sound device.
+    /// If it fails, nothing of the batch is stored. Its revocations are kept only if the disk is to blame, or any peer
+    /// could fill the write-ahead log of a sound device.
     pub fn read(
         &mut self,
         host: &Host,

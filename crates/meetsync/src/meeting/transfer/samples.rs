@@ -1,8 +1,8 @@
 //! The few facts that are sent into a full subtree all the same.
 //!
 //! A peer that has declined a roster or an enrollment awaits it, and so neither answers from an older roster nor denies
-//! that key. It would not take this device's word for that. Each full subtree has its own share, so a thief uses up no
-//! other's.
+//! that key. The peer would not believe a mere report that the fact exists. Each full subtree has its own share, so a
+//! thief uses up no other subtree's share.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -18,8 +18,8 @@ enum Kind {
     RosterOrAdmin,
     /// The enrollment of a device or a subkey.
     Member,
-    /// The enrollment of a revoked key, without which the peer would not keep its revocation.
-    /// So many are sent.
+    /// The enrollment of a revoked key, without which the peer would not keep its revocation. The number says how many
+    /// are sent.
     Revoked(usize),
     /// A roster that the peer may well have.
     Unsought,
@@ -111,7 +111,7 @@ impl Samples {
         marks.retain(|(_, item)| !sent.contains(&item.at));
         marks.sort_by_key(|(_, item)| Reverse(item.at));
         let left = most.saturating_sub(sent.len());
-        // An enrollment takes its revocation along. The mark alone would cost a round trip more.
+        // An enrollment takes its revocation along. The marker alone would cost a round trip more.
         let enrollment = |(_, mark): (_, Item)| mark.into_enrollment();
         Ok(in_fair_order(marks, 1, |(chain, _)| (chain, 1)).into_iter().take(left).map(enrollment).collect())
     }

@@ -21,7 +21,7 @@ use tokio::io::unix::AsyncFd;
 const LINGER: Duration = Duration::from_secs(2);
 /// Longer than a round trip, even by satellite.
 pub const STALL: Duration = Duration::from_secs(3);
-/// More than a caller's first words.
+/// More than a caller's first messages take.
 const MOST_PEEKED: usize = 2048;
 
 /// Where a meeting is cut.
@@ -35,7 +35,7 @@ pub struct Limits {
 /// How far a meeting had got after its last step.
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
-    /// When this device had answered the peer's first words.
+    /// When this device had answered the peer's first messages.
     pub answered_at: Option<Instant>,
     /// Both ways.
     pub bytes: u64,

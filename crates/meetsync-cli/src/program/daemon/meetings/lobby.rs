@@ -1,12 +1,13 @@
 //! Callers who have proved no key yet.
 //!
-//! Only a few have a **place**: a thread and a session. The others wait, which costs only their sockets. What a caller
-//! has sent stays in its socket even if it drives on, so its announcement is read when its turn comes.
+//! Only a few callers have a **place**: a thread and a session. The others wait, which costs only their sockets. What a
+//! caller has sent stays in its socket even if the caller drives on, so its announcement is read when its turn comes.
 //!
 //! Some of the places are **open** to any caller, for as long as its meeting lasts. The others are **shared**: they go
-//! round among callers whose first words have arrived whole. So nobody is cut for another before its announcement is read.
+//! round among callers whose first messages have arrived whole. So no caller is cut for another before its announcement
+//! is read.
 //!
-//! It also ends the [displaced](super::displaced) meetings that have had their time.
+//! This module also ends the [displaced](super::displaced) meetings that have had their time.
 
 use std::net::IpAddr;
 use std::sync::Arc;

@@ -39,7 +39,7 @@ use segments::{StalledCalls, StalledHosts};
 use turns::{Turn, Turns};
 
 const MEETINGS_REMEMBERED: usize = 100;
-/// So many callers are served beyond `max_meetings`, each in the place of a meeting that is then to end soon.
+/// This many callers are served beyond `max_meetings`, each in the place of a meeting that is then to end soon.
 const FURTHER_PLACES: usize = 64;
 /// More than the crowd that a depot is built for.
 const MOST_IN_QUEUE: usize = 512;

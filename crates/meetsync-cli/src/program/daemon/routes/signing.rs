@@ -152,7 +152,8 @@ pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> 
     .await
 }
 
-/// A revocation that the disk has declined waits in the home, so this failure does not mean that nothing will happen.
+/// A revocation that the disk has declined waits in the write-ahead log, so this failure does not mean that nothing
+/// will happen.
 pub fn say_it_may_follow(error: meetsync::Error) -> ApiError {
     let is_of_disk = matches!(error, meetsync::Error::Disk(_));
     let mut error = ApiError::from(error);

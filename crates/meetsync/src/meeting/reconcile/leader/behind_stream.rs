@@ -8,9 +8,9 @@ use crate::meeting::reconcile::ExchangeContext;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::store::address::Tier;
 
-/// A side counts as nearly empty if the other has so many times its items.
+/// A side counts as nearly empty if the other has this many times its items.
 const FULLER_BY: u64 = 16;
-/// Members go first only until so many bytes have crossed for each item of the backlog, which is a sixteenth of that.
+/// Members go first only until this many bytes have crossed for each item of the backlog, which is a sixteenth of that.
 const AHEAD_BYTES_PER_ITEM: u64 = 8;
 
 impl Leader {

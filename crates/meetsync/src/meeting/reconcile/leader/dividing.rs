@@ -164,7 +164,7 @@ impl Leader {
             self.own_teams.split_from(&task.tier().span());
             return Ok(());
         }
-        // The slots that matter among the marks are empty, so the members show where to cut.
+        // The slots that matter among the markers are empty, so the members show where to cut.
         let (view, tiers) = (context.view()?, i8::from(task.tier() == Tier::RevokedMembers));
         let members = address::shifted(&task.span, tiers);
         let cuts = match view.items_cheaply(&members, FEW_MEMBERS + 1)?.filter(|all| all.len() <= FEW_MEMBERS)
@@ -187,9 +187,8 @@ impl Leader {
     }
 
     fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {
-        // Probe a sponsor with several large parts of marks, since those that matter may be in any of them.
-        // An honest backlog has that many marks of subkeys in every region, so those count only under a
-        // single sponsor.
+        // Probe a sponsor with several large parts of markers, since those that matter may be in any of them. An honest
+        // backlog has that many markers of subkeys in every region, so those count only under a single sponsor.
         let has_marks =
             |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
         // Where a sketch has failed, the estimates may have been made to look small.
@@ -199,7 +198,7 @@ impl Leader {
             heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
         self.actions
             .extend(busiest_subtree.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
-        // One slice of marks can take a whole meeting, if it has only a small share of the link.
+        // One slice of markers can take a whole meeting, if it has only a small share of the link.
         let slow =
             tasks.iter().filter(|task| task.is_urgent() && task.size.difference > context.caps().probed_from);
         self.actions.extend(slow.map(|task| address::subtree_around(&task.span)).unique().map(Action::Probe));

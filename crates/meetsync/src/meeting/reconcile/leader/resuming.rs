@@ -22,7 +22,7 @@ use crate::meeting::reconcile::open::{OpenSpan, SpanState};
 use crate::meeting::reconcile::task::Task;
 use crate::store::{Subtree, address, busiest_subtree};
 
-/// A search of this age is the first to make room. Or peers that never come back would keep their teams' places.
+/// A search of this age is the first to make room. Otherwise peers that never come back would keep their teams' places.
 const OUTDATED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 /// The searches that were cut, each with its peer and its time, oldest first.

@@ -25,7 +25,7 @@ pub const NUMBER: u8 = 80;
 pub(super) const STREAMED_TIERS: [Tier; 2] = [Tier::RevokedSubkeys, Tier::Rest];
 /// The most subtrees in one `Within`.
 pub const MAX_WITHIN: usize = 32;
-/// The guess counts as wrong once more than one group in so many was held already.
+/// The guess counts as wrong once more than one group in this many was held already.
 const WASTED_ONE_IN: u64 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

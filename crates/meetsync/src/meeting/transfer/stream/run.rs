@@ -45,7 +45,7 @@ impl Listed {
 }
 
 impl RunPlan {
-    /// It leaves out what is cut off. The enrollment of a revoked key goes only with its mark.
+    /// It leaves out what is cut off. The enrollment of a revoked key goes only with its marker.
     pub fn pack(&self, host: &Host) -> Result<PackedRun> {
         let view = host.view()?;
         let (mut packer, mut groups, mut keys) = (Packer::new(&view), Vec::new(), HashSet::new());

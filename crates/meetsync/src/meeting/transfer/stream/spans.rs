@@ -14,7 +14,7 @@ use crate::meeting::transfer::attempt::{ItemRef, PeerHoldings};
 use crate::store::address::{self, Span, Tier};
 use crate::store::{NewestFacts, Position, Subtree, SubtreeSet};
 
-/// A usual fact costs an allowance about so many times its packed size.
+/// A usual fact costs an allowance about this many times its packed size.
 const COST_PER_PACKED_BYTE: usize = 4;
 
 pub struct StreamedSpans {
