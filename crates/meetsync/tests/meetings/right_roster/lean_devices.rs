@@ -127,6 +127,60 @@ fn a_conflict_at_the_top_is_refused_until_it_is_settled_and_a_revocation_uncover
     assert_eq!(scene.version(phone), Some(3));
 }
 
+/// The phone holds a removal in version 2, and a conflict in version 3 whose heads replace it.
+fn phone_with_removal_below_a_conflict(scene: &Scene) {
+    let Scene { net, depot, phone, .. } = scene;
+    let (team, deputy) = (scene.team(), net.admin(&scene.team()[0], "r1/t1"));
+    for news in
+        [vec![scene.removal(2)], vec![scene.removal(3), deputy.enrollment(), net.roster(&deputy, 3, team)]]
+    {
+        give(depot, &news);
+        reconcile([phone, depot]);
+    }
+}
+
+#[test]
+fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
+    for is_whole in [true, false] {
+        both_ways(|order| {
+            let scene = Scene::new();
+            let Scene { net, depot, phone, .. } = &scene;
+            let team = scene.team();
+            let keeper =
+                if is_whole { net.device(&team[1], &[]) } else { caught_up(net, &team[1], &["r1"], depot) };
+            meet(&keeper, depot);
+            assert_eq!(scene.version(&keeper), Some(1));
+            phone_with_removal_below_a_conflict(&scene);
+            reconcile(order([&keeper, phone]));
+
+            assert!(matches!(
+                why(keeper.is_allowed(&team[3].key(), &team[0].scope)),
+                Staleness::NotAgreed { .. }
+            ));
+            assert!(keeper.is_trusted(&team[3].key()).unwrap());
+            meet(&keeper, depot);
+            assert_eq!(scene.version(&keeper), Some(2));
+            // The conflict is no news now.
+            reconcile(order([&keeper, phone]));
+            assert_eq!(scene.version(&keeper), Some(2));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the phone held the removal")] // Known issue: bug 10001.
+fn a_removal_below_a_conflict_counts_even_if_the_next_witness_lacks_it() {
+    let scene = Scene::new();
+    let Scene { net, depot, phone, .. } = &scene;
+    let team = scene.team();
+    let [keeper, witness] = [1, 2].map(|member| net.device(&team[member], &[]));
+    [&keeper, &witness].iter().for_each(|device| _ = meet(device, depot));
+    phone_with_removal_below_a_conflict(&scene);
+    reconcile([&keeper, phone]);
+    meet(&keeper, &witness);
+    assert_ne!(scene.version(&keeper), Some(1), "the phone held the removal");
+}
+
 /// As after an upgrade, or if it has caught up from a peer of an earlier release.
 #[test]
 fn one_that_has_not_caught_up_on_heads_is_no_witness_for_them() {
