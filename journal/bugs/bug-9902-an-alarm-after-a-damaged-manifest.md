@@ -1,6 +1,6 @@
 # Bug 9902: a damaged manifest raised the alarm for lost revocations
 
-Status: open (stop). It was seen only with far less room for revocations than the default. A device that has not caught up, and cannot write its second copy, says that it has lost revocations, and answers nothing until its operator declares them handed in again. No answer is wrong.
+Status: open (stop). **A needless alarm for lost revocations.** A device that has not caught up, and cannot write its second copy, may say that it has lost revocations although it has not. It then answers nothing until its operator declares that they were handed in again. This was seen only with far less room for revocations than the default. No answer is wrong.
 
 **Found by** [an independent check](../checks/check-of-lean-and-the-stream.md#the-simulator), in seed 99100503 with `--behind`. It breaks promise 10. It also fails without the stream and without revocations that go ahead of a commit.
 
