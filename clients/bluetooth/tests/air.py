@@ -1,4 +1,4 @@
-"""Bumble's virtual controllers, with three gaps filled, and a link that can go. They model no timing at all."""
+"""Bumble's virtual controllers, with three gaps filled, and a link that can go. They model no timing but a rate."""
 
 import asyncio
 
@@ -13,9 +13,9 @@ from bumble.transport.common import AsyncPipeSink
 class Air(LocalLink):
     """Once `bytes_left` have crossed, every connection drops, and nothing is heard until it is raised again."""
 
-    def __init__(self, bytes_left=float("inf")):
+    def __init__(self, bytes_left=float("inf"), bytes_per_second=None):
         super().__init__()
-        self.bytes_left = bytes_left
+        self.bytes_left, self.bytes_per_second, self.free_at = bytes_left, bytes_per_second, 0
 
     def new_device(self):
         controller, address = AirController("controller", link=self), hci.Address.generate_static_address()
@@ -26,11 +26,19 @@ class Air(LocalLink):
         connection, receiver = sender.le_connections.get(destination), self.find_le_controller(destination)
         if self.bytes_left <= 0 or not connection:
             return
-        loop = asyncio.get_running_loop()
-        loop.call_soon(receiver.on_link_acl_data, connection.self_address, transport, data)
+        self._after(len(data), receiver.on_link_acl_data, connection.self_address, transport, data)
         self.bytes_left -= len(data)
         if self.bytes_left <= 0:
-            loop.call_soon(self._drop_connections)
+            self._after(1, self._drop_connections)
+
+    def _after(self, sent_bytes, *call):
+        """Makes the call once so many more bytes have crossed. Both directions share the air."""
+        loop = asyncio.get_running_loop()
+        if self.bytes_per_second is None:
+            loop.call_soon(*call)
+        else:
+            self.free_at = max(self.free_at, loop.time()) + sent_bytes / self.bytes_per_second
+            loop.call_at(self.free_at, *call)
 
     def send_advertising_pdu(self, sender, packet):
         if self.bytes_left > 0:

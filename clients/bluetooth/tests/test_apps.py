@@ -12,6 +12,8 @@ FACTS = 300
 BACKLOG, SLOW_BYTES_PER_SECOND = 3000, 4000
 # A root's facts travel unpacked. Besides them come the handshake and the sketch, and a group of twelve may be cut short.
 FACT_BYTES, OTHER_BYTES = 260, 11_000
+# A group holds 30 ms of what the link has lately carried, so twelve is the most only up to about 90 KB a second.
+CUT_BYTES_PER_SECOND = 60_000
 
 
 class Watched(App):
@@ -112,7 +114,7 @@ class OverL2cap(NetworkTest):
             return report
 
         before = self.lacking()
-        cut = asyncio.run(meet_once(Air(bytes_left=link_bytes)))
+        cut = asyncio.run(meet_once(Air(link_bytes, CUT_BYTES_PER_SECOND)))
         self.assertEqual(cut.outcome, Outcome.CUT)
 
         credentials = self.root.credentials(self.signer.key())
