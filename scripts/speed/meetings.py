@@ -58,6 +58,7 @@ ROUNDS = [
     },
     # Only on request.
     {
+        "keys-10-thieves": Row("keys-10-thieves", 8, (300, 5), (30, 3)),
         "thieves-inside": Row("thieves-inside", 8, (300, 5), (30, 3)),
         "keys-25-long-flight": Row("keys-25", 8, (300, 4), (60, 2), setting="long_first_flight = true"),
         "keys-200-long-flight": Row("keys-200", 6, (300, 4), (40, 2), setting="long_first_flight = true"),

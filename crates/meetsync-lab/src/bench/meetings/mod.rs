@@ -60,6 +60,9 @@ enum Row {
     Thieves,
     /// The same for 1 key in a team that a thief floods
     ThievesInside,
+    /// The same for 5 to 10 keys beside the thieves
+    #[value(name = "keys-10-thieves")]
+    Keys10Thieves,
     /// The same for 25 keys
     #[value(name = "keys-25")]
     Keys25,
@@ -120,6 +123,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
         Row::FewKeys => revocations::measure(stage, ground, &carried(1..=4, Thieves::None))?,
         Row::Thieves => revocations::measure(stage, ground, &carried(1..=1, Thieves::Elsewhere))?,
         Row::ThievesInside => revocations::measure(stage, ground, &carried(1..=1, Thieves::InTheTeam))?,
+        Row::Keys10Thieves => revocations::measure(stage, ground, &carried(5..=10, Thieves::Elsewhere))?,
         Row::Keys25 => revocations::measure(stage, ground, &carried(25..=25, Thieves::None))?,
         Row::Keys25Thieves => revocations::measure(stage, ground, &carried(25..=25, Thieves::Elsewhere))?,
         Row::Keys200 => revocations::measure(stage, ground, &carried(200..=200, Thieves::None))?,
