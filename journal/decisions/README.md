@@ -164,7 +164,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [ahead-of-a-commit](ahead-of-a-commit.md) | A revocation is in force without waiting for an import |
 | [filter-of-the-tally](filter-of-the-tally.md) | Beside a flood, the announcement has a filter of the latest honest revocations |
 | [repeated-lookups](repeated-lookups.md) | The lookups that a depot repeats |
-| [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and a design that is not built yet |
+| [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and ten places in an announcement beside a flood |
 
 ## The surge, the fleet, and the shape of the code
 

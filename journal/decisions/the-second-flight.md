@@ -1,6 +1,6 @@
 # Why a fleet's meetings take a second flight
 
-**Nothing here is in the product.** [The patch](the-second-flight.patch) is a prototype that has run only in virtual time. Nobody else has attacked it. It was made and tested on 6238710f. Its one hunk in `meeting/mod.rs` must now be applied by hand, in `meeting/opening/announcements.rs`.
+Beside a spreading flood an announcement now carries ten revocations in place of four, and a device that has not seen the flood is pushed all the tallied keys. That is a real trade-off, and [it can slow a meeting with release 0.2.0](#what-it-costs). The other side of it, the whole sketch, is still in the product: a device sends that in all other cases.
 
 ## The problem
 
@@ -55,33 +55,105 @@ So the limit needs both fewer second flights and less time after the last one. M
 
 It adds no message, and no byte to the opening.
 
-1. **Beside a flood, six more revocations take the room of 40 of the sketch's 44 cells.** Junk spoils that sketch in most such meetings anyway. They are the latest to arrive of the tallied keys, which are read for the filter already. A filter in the announcement says that the cells have this form. The first four cells stay, so two equal sides still see that they are equal, and an exact guess is still confirmed. To 0.2.0 it is a sketch that fails to decode.
-2. **Beside a flood, a peer that has no filter and counts fewer is pushed all the tallied keys**, up to 32, in place of as many as it counts fewer. A device needs that about once for each flood.
+1. **The short sketch.** Beside a flood, six more revocations take the room of all but three or four of the sketch's 44 cells (`opening/short_sketch.rs`). They are the latest to arrive of the tallied keys. To 0.2.0 it is a sketch that fails to decode.
+2. **Beside a flood, a peer that has no filter and counts fewer is pushed all the tallied keys**, up to 32. As many as it counts fewer go first, in a message of their own. A partial device gets only those, since it may never see the flood.
 
-Measured in virtual time, the worse direction, with 300 junk revocations at the giver (the patch's ignored test `second_flight`):
+The first rule needed four more to be safe.
 
-| the taker lacks; it has so many later ones | a flooded taker: today; with the patch | a calm taker: today; with the patch |
+- **A device shortens its sketch only if its last admitted peer sent a tally, and had other revocations.** That is one bit in memory, and it is off after a start. So a device among peers of 0.2.0 never does, and a flood that has settled costs no sketch, although it counts as a flood for about a day.
+- **The ten are one packed sequence, and one commit.** A device that cannot read its store keeps them as one record. [Early reading](reading-early.md) leaves the first four for the tag if more than one of them is news, and takes them if the link is cut. A taker that lacks just one of the four and also some of the six makes two commits.
+- **A short sketch is given a guess:** that the peer lacks what its filter lacks.
+- **A taker whose shortfall in revocation markers equals its shortfall by the tallies sends no second sketch.** The floods are then probably equal.
+
+## What each rule gains
+
+Round trips in virtual time, the worse direction (the ignored test `short_sketches::table`). The carrier has 300 junk revocations. "3; 5" means that the taker lacks three, and that five which it has reached the carrier after those.
+
+| the taker lacks; later ones | a taker with other junk: before; rule 1 | a calm taker: before; rule 1 alone; rule 2 alone; both |
 | --- | --- | --- |
-| 4; 0 | 0.73; 0.73 | 0.73; 0.73 |
-| 5; 0 | 1.63; 0.82 | 1.63; 0.82 |
-| 10; 0 | 1.73; 0.82 | 1.69; 0.82 |
-| 12; 0 | 1.81; 1.65 | 1.71; **1.96** |
-| 3; 5 | 1.66; 0.82 | 3.12; 0.82 |
-| 3; 12 | 1.66; 1.66 | 3.12; 1.90 |
+| 1; 0 | 0.73; 0.73 | 0.73; 0.73; 0.73; 0.73 |
+| 4; 0 | 0.73; **0.82** | 0.73; **0.82**; 0.73; **0.82** |
+| 10; 0 | 1.73; 0.82 | 1.69; 1.63; 1.70; 1.66 |
+| 12; 0 | 1.81; 1.64 | 1.71; 1.65; 1.73; 1.66 |
+| 3; 5 | 1.66; 0.82 | 3.04; 0.82; 1.97; 0.82 |
+| 3; 12 | 1.66; 1.65 | 3.04; 3.04; 1.97; 1.91 |
+| 12; 12 | 1.85; 1.76 | 3.15; 3.20; 1.98; 1.98 |
+| 25; 6 | 2.01; 1.86 | 4.31; 4.25; 1.98; 1.98 |
+| 200; 6 | 6.42; 6.34 | 10.1; 10.1; 10.1; 10.1 |
 
-The last cell's gain and the one loss are the second rule's, and all else is the first's.
+Rule 2 does nothing for a taker with a filter. In the calm taker's "10; 0" one of the ten misses the first flight, probably because an older revocation from a quieter team takes a place. With a smaller history all ten take 0.82.
 
-**Estimated** on the same histories. A meeting that moves to the first flight arrives 0.82 after its giver spoke, and keeps the work that it really had afterwards. That is pessimistic, since real first flights had less. The second rule's loss is left out.
+| without | then |
+| --- | --- |
+| the wait for the tag | Ten revocations cost the store 6 syncs in place of 4 |
+| the guess from the filter | With equal junk, "25; 6" takes 9.1 KB in place of 6.4. An earlier form of the guess stopped at 44 keys, and "200; 6" then took 5.5 in place of 3.9 |
+| the rule on the second sketch | With equal junk, "25; 6" takes 1.97 and 9.6 KB, in place of 1.86 and 6.4 |
+| the two messages of rule 2 | "12; 0" took 1.96 in the prototype, in place of 1.73 |
+
+On real processes, with 30,000 facts and 30 meetings a run, alternately. The machine's load was 60 to 90 on 32 cores, so only the medians say much.
+
+| row of `meetsync-lab bench meetings` | before: median (worst) of each run | after |
+| --- | --- | --- |
+| `keys-10-thieves`: 5 to 10 keys | 1.89 (2.26), 1.83 (2.19) | **1.12** (2.47), **1.25** (2.17) |
+| the same on a phone's flash | 2.31 (9.25) | **1.19** (2.23) |
+| `thieves`: 1 key | 0.93 (1.23), 1.07 (1.92), 0.93 (1.29) | 0.96 (1.53), 0.94 (4.95), 0.97 (3.10) |
+| the same with stores in memory, both programs at once | 0.76 (1.04), 0.87 (1.26), 0.95 (1.56) | 0.80 (1.11), 0.88 (1.79), 0.91 (1.20) |
+| `keys-25-thieves` | 2.55 (3.57), 2.41 (3.21) | 2.33 (2.82), 2.35 (3.60) |
+| `keys-200-thieves`, 12 meetings | 4.93 (16.0) | 4.85 (6.83) |
+
+The worst meetings of `thieves` on the shared disk were slower in all three runs. That did not recur in memory, and was not traced.
+
+**Estimated** on the histories of the 40,000, for a device that always shortens its sketch beside a flood. A meeting that moves to the first flight arrives 0.82 after its giver spoke, and keeps the work that it really had afterwards. That is pessimistic, since real first flights had less. 
 
 | | need a later flight | median | slowest 1% | over 2 |
 | --- | --- | --- | --- | --- |
-| today | 52% | 1.85 | 4.06 | 38% |
+| before | 52% | 1.85 | 4.06 | 38% |
 | the first rule alone | 15% | 1.07 | 3.62 | 15% |
 | the second alone | 52% | 1.85 | 3.74 | 38% |
 | **both** | **15%** | **1.07** | **3.36** | **15%** |
 | if every revocation came in the first flight | 0.5% | 1.05 | 2.75 | 3.9% |
 
-**So it removes three fifths of the misses, and does not meet the limit.**
+**So it removes at most three fifths of the misses, and does not meet the limit.** The product gains less, since a carrier whose last peer was equal, or ran 0.2.0, sends the whole sketch. No fleet has been run with it.
+
+## What it costs
+
+**Two to four keys beside a flood take 0.09 longer,** which is the airtime of the six further ones.
+
+**With equal junk, a short sketch is slower for three or more revocations that no tally counts:** those dated before the 32nd newest, and those in a crowd. Round trips, and KB of the whole meeting:
+
+| the taker lacks; later ones | whole sketches | the carrier's is short | both are short |
+| --- | --- | --- | --- |
+| nothing | 2.5 KB | 2.5 KB | 2.5 KB |
+| 1 old, or in a crowd; 12 | 1.64; 3.0 | 1.64; 3.0 | 1.64; 3.0 |
+| 3 old, or in a crowd; 12 | 1.66; 3.3 | 1.70; **6.5** | **2.41; 7.4** |
+| 12 old, or in a crowd; 12 | 1.76; 3.7 | 1.85; **7.1** | **2.51; 8.5** |
+| 25; 0 | 1.86; 6.1 | 1.79; 6.0 | 1.79; 6.0 |
+| 25; 6 | 1.90; 6.4 | 1.86; 6.4 | 1.86; 6.4 |
+| 200; 0 | 4.12; 23.2 | 4.07; 23.1 | 4.07; 23.1 |
+| 200; 6 | 4.17; 23.3 | 4.13; 23.2 | 4.13; 23.2 |
+
+Those figures rest on the second sketch, which needs a large crowd. With 100 junk keys in place of 300, the twelve took 3.37.
+A thief can keep all sketches short by revoking one key between each device's meetings. Spoiling a whole sketch takes it about 25.
+
+**In a mixed fleet, a carrier that runs 0.2.0 can meet a short sketch, and that misses the aim that no revocation is slower with such a peer.** It happens when the taker's last peer was of this release. The carrier's five announced revocations and its next eight cross as before, but any others wait for names.
+With a build that always shortens its sketch, and a real listener of 0.2.0, 25 keys with no differing junk took 4.23 at the median, against 2.59 between two of 0.2.0 (20 meetings). Beside live thieves, where no sketch decodes, they took 5.97 against 5.63, which is within the noise.
+A pair that meets only each other never has a short sketch. With 25 keys beside thieves the product then took 6.05, 5.92 and 5.75 as the dialer and 5.40 as the listener, against 5.63, 5.33 and 5.77 between two of 0.2.0. Only the runs with 5.75 and 5.77 were made at the same time. With 5 to 10 keys it took 2.94 and 3.19, against 5.04.
+The six further revocations also count as sent to such a peer. They follow with the repeats of the announced ones.
+
+## What was tried to break it
+
+| attack | what happens |
+| --- | --- |
+| A thief chooses junk whose revocation markers cancel an honest one in the first four cells | About 180 keys do it, and the sketches then look equal. Only digests lead to an agreement, so the meeting still finds the revocation (a test does this). A confirmed guess only decides what is pushed, whether the first questions wait, and whether an account of revoked keys goes ahead of the search. By chance a wrong guess needs 64 bits to cancel, with 3 cells as with 44 |
+| A thief makes a whole sketch begin with a short one's two-byte prefix | It counts as short only beside a filter, and a device with a filter then sends a real short one. That is no worse than a jammed sketch |
+| An outsider replays or measures an opening | The size is the same. Only an admitted, live peer changes the bit |
+| The link is cut after the first flight, on a full disk or with an unreadable store | All ten are kept, also across a restart |
+| A member sends a false length | The field counts as a whole sketch |
+
+## Options that were not built
+
+We first assumed that the listener could choose its form by the dialer's announcement. It cannot: both announce at link-up, and waiting would cost every meeting half a round trip.
+A further frame of a fixed size, sent once the peer's filter is known, would keep the sketch. But on a shared link it arrives no sooner than the second flight, and it either doubles an idle meeting or [tells an outsider something](../rejected/dated-first-flight.md).
 
 | other options | later flight; over 2 | why not |
 | --- | --- | --- |
@@ -89,24 +161,3 @@ The last cell's gain and the one loss are the second rule's, and all else is the
 | a filter in calm announcements too | 53%; 39% | It gains what the second rule does, but costs every calm fleet its fifth place |
 | ten places in calm announcements too | 14%; 14% | A calm pair needs the sketch, and so does 0.2.0 |
 | ten erasure-coded sums over the tallied keys | 7%; 9% | The best next step, since any ten would do. But it needs a code and a list of names, 0.2.0 reads none, and too many unknown keys make all ten useless |
-
-## Before it lands
-
-With the patch, `revocations_cross` passes in the suites `thieves` (148 tests) and `meetings` (135 of 136). The one that fails is the mark of [bug 9400](../bugs/bug-9400-a-second-sketch-shares-the-link-with-a-push.md), whose 2.01 becomes 1.97, still above that test's 1.95. No other test, simulator seed, lint or real process was run.
-
-These faults of the prototype are read from the code:
-
-- It counts the six as sent even to a peer of 0.2.0, which cannot read them, so that peer may get them later than today. Add them to `Announced::keys` only if the peer's announcement has a tally.
-- A device whose store cannot be read keeps only `latest`. It must keep the six too, in `Meeting::hear` and `revocations_only/unreadable.rs`.
-- The six are read after the tag, and so in a second commit. On flash that may cost a flush, which the estimate leaves out.
-- `docs/protocol.md` needs the new form. Devices of the builds since the filter would misread it, so it must land before the filter is released, or get a tag of its own.
-
-| attack | what should happen |
-| --- | --- |
-| A thief revokes ten new keys, so that all devices drop their sketches | The filter still covers the tallied keys. **This is the main cost:** two sides with nearly the same junk could decode before, and now need names for a key that is old, in a crowd, or came with its revocation. An inexact guess at a burst fails too. Measure it, and the bytes of such meetings |
-| A thief enrolls keys early and revokes them slowly | It takes the six places, which have no shares by subtree. The first four keep theirs, so the meeting is as today, but without the sketch |
-| An outsider replays an opening | The size is the same. It can cause ten checks of signatures in place of five, for keys that are trusted. Check that `Meeting::hear` tells it nothing new by failing |
-| A member sends a false length, or junk in the cells | A length beyond the cells means no further revocations. The rest is unpacked and verified like `latest` |
-| A member always claims a low tally and no filter | It draws 32 revocations, 2.3 KB, as a tally of zero does today |
-| A partial device never takes the junk, and counts fewer for good | It may be pushed up to 32 in every meeting, in place of the difference. Count that on the fleet's scenario |
-| Four cells confirm a wrong guess | Each has 24 bits of check. Whatever is missed must still be found by reconciliation, so check what relies on `has_all_lacked` |

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::opening::channel::LinkKey;
-use super::{Brought, CutSearches, Failure, Result, SurveyPlaces};
+use super::{Brought, CutSearches, Failure, LastPeer, Result, SurveyPlaces};
 use crate::Caps;
 use crate::fact::Fact;
 use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, OrphanOffer};
@@ -15,6 +15,7 @@ pub struct Host<'a> {
     pub share: &'a dyn Share,
     pub surveys: &'a SurveyPlaces,
     pub searches: &'a CutSearches,
+    pub last_peer: &'a LastPeer,
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
     pub long_first_flight: bool,

@@ -31,7 +31,7 @@ impl Meeting {
 
     /// Handles what has been received, after the link has gone down.
     pub fn drain_received(&mut self, host: &Host) {
-        self.hear_early(host);
+        self.hear_early(host, true);
         if self.state.is_closed()
             && self.is_taking_facts()
             && let Err(failure) = self.settle(host)

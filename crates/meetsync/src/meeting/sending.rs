@@ -22,7 +22,7 @@ impl Meeting {
         self.common.report.bytes_sent += bytes.len() as u64;
         if bytes.is_empty() {
             // Only now, so that neither the echo nor the handshake waits for the commit.
-            self.hear_early(host);
+            self.hear_early(host, false);
             self.compare_ahead(host);
         }
         (!bytes.is_empty()).then_some(bytes)

@@ -92,6 +92,7 @@ impl Device {
             share,
             surveys: &inner.surveys,
             searches: &inner.searches,
+            last_peer: &inner.last_peer,
             ledger: &inner.ledger,
             link_key: &inner.link_key,
             idle_timeout: inner.settings.idle_timeout,

@@ -45,12 +45,13 @@ impl Meeting {
         }
         let unreadable =
             if let State::Opening(opening) = &mut self.state { opening.take_error() } else { None };
+        let packed = announcement.revocations();
         let heard = match unreadable {
             Some(error) => Err(error.into()),
-            None => eager::hear(host, &announcement.latest),
+            None => eager::hear(host, &packed),
         };
         if let Err(Failure::Store(_)) = &heard {
-            host.ledger.keep_packed(Origin::Announcement, &announcement.latest);
+            host.ledger.keep_packed(Origin::Announcement, &packed);
         }
         // Nearly always all are known, and the meeting then need not wait for a worker.
         let is_known = |key| host.view().and_then(|view| view.is_revoked(&key)).unwrap_or(false);
@@ -62,10 +63,11 @@ impl Meeting {
         self.take_announced(host, revocations)
     }
 
-    /// Takes the revocations of an announcement that is still arriving.
-    pub(in crate::meeting) fn hear_early(&mut self, host: &Host) {
+    /// Takes the revocations of an announcement that is still arriving, or whose link `is_cut`.
+    pub(in crate::meeting) fn hear_early(&mut self, host: &Host, is_cut: bool) {
         if self.state.uses_store()
-            && let Some(revocations) = self.common.announcements.early.read(host, &self.common.channel)
+            && let Some(revocations) =
+                self.common.announcements.early.read(host, &self.common.channel, is_cut)
         {
             self.run_step(host, |meeting| meeting.take_announced(host, revocations));
         }
@@ -81,7 +83,9 @@ impl Meeting {
         let Some(exchange) = self.state.exchange_mut() else { return Ok(()) };
         if let Some(theirs) = self.common.announcements.unanswered.take_if(|_| self.common.channel.is_live())
         {
-            exchange.answer(host, self.common.announcements.announced.take(), &theirs)?;
+            let mine = self.common.announcements.announced.take();
+            host.last_peer.note(mine.as_ref(), &theirs);
+            exchange.answer(host, mine, &theirs)?;
         }
         Ok(())
     }

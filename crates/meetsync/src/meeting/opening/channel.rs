@@ -28,7 +28,7 @@ use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, FLIGHT_FRAMES, MAX_LIST, MAX_MESSAGE_BYTES,
     MAX_WAITING_BYTES, PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
-use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
+use crate::meeting::message::{FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::called_revoked;
 use crate::meeting::transfer::{news, runs, stream};
 use crate::meeting::{Failure, Fault, Result, Side};
@@ -305,12 +305,10 @@ impl Channel {
         self.opening.has_heard
     }
 
-    /// The packed revocations of the peer's announcement, once they have all come and while its tag has not. Anyone on
-    /// the link may have changed them.
-    pub fn unauthenticated_revocations(&self) -> Option<Vec<u8>> {
+    /// What has come of the peer's announcement, while its tag has not. Anyone on the link may have changed it.
+    pub fn unauthenticated_announcement(&self) -> Option<Vec<u8>> {
         let Expected::Announcement = self.expected() else { return None };
-        let start = self.opening.decrypt_unauthenticated(self.ciphertext.get(size_of::<u16>()..)?)?;
-        Announcement::latest_in(&start).map(<[u8]>::to_vec)
+        self.opening.decrypt_unauthenticated(self.ciphertext.get(size_of::<u16>()..)?)
     }
 
     /// Shows this side's `count` of marks in its nonce, and from then on reads a long first flight. It does nothing once

@@ -25,7 +25,9 @@ const MOST_GUESSES: usize = 16;
 pub(super) struct Summary {
     pub count: u32,
     pub sketch: Sketch,
+    /// Only the counts decide which side is behind, so its filter is kept apart.
     pub tally: Option<Tally>,
+    filter: KeyFilter,
 }
 
 pub(super) enum Comparison {
@@ -84,10 +86,10 @@ impl Announced {
 
 impl Summary {
     pub fn of(announcement: &Announcement) -> Option<Self> {
-        let sketch = Sketch::from_bytes(&announcement.cells).filter(|it| it.cells() == ANNOUNCED_CELLS)?;
-        // Only the counts decide which side is behind.
+        let sketch = Sketch::from_bytes(announcement.sketch_cells()?)?;
+        let filter = announcement.tally.unwrap_or_default().filter;
         let tally = announcement.tally.map(|tally| Tally { filter: KeyFilter::EMPTY, ..tally });
-        Some(Self { count: announcement.count, sketch, tally })
+        Some(Self { count: announcement.count, sketch, tally, filter })
     }
 
     pub fn compare(&self, view: &View, mine: &mut Announced) -> Result<Comparison> {
@@ -96,14 +98,46 @@ impl Summary {
         {
             return Ok(comparison);
         }
+        let lacked = self.lacked_by_filter(view, mine)?;
         // Failing takes far longer than decoding.
-        if self.surplus(view)?.unsigned_abs() <= ANNOUNCED_CELLS as u64
-            && let Some(difference) =
-                Difference::from_sketch(view, &Tier::RevokedMembers.span(), &self.sketch, &[])?
+        if self.surplus(view)?.unsigned_abs() <= ANNOUNCED_CELLS as u64 {
+            let marks = Tier::RevokedMembers.span();
+            if let Some(difference) = Difference::from_sketch(view, &marks, &self.sketch, &lacked)? {
+                return Ok(Comparison::Decoded(difference));
+            }
+        } else if !lacked.is_empty()
+            && let Some(guessed) = self.confirm(view, &lacked, &[], [].iter())?
         {
-            return Ok(Comparison::Decoded(difference));
+            return Ok(Comparison::Guessed(Some(guessed)));
         }
         self.guess(view, mine, &[]).map(Comparison::Guessed)
+    }
+
+    /// A short sketch shows only a mark or two unaided. So it is given the guess that the peer lacks the marks whose keys its
+    /// filter lacks, if that comes close to making the counts add up.
+    fn lacked_by_filter(&self, view: &View, mine: &Announced) -> Result<Vec<ShortId>> {
+        let Some(tally) = self.tally_if_short() else { return Ok(Vec::new()) };
+        let keys = view.tallied_keys(tally.since, mine.log_end).filter_ok(|key| !self.filter.may_have(key));
+        let keys: Vec<Key> = keys.take(MAX_GUESSED_REVOCATIONS as usize).try_collect()?;
+        if self.surplus(view)?.abs_diff(keys.len() as i64) > self.sketch.cells() as u64 {
+            return Ok(Vec::new());
+        }
+        keys.into_iter().map(|key| Ok(Step::of(view, key, 0)?.mark)).flatten_ok().collect()
+    }
+
+    /// Whether the peer's sketch is short, and its tally accounts for all the marks that it has more. The floods are then
+    /// probably the same, and a second sketch would only hold up what the peer is sending.
+    pub fn seems_only_ahead(&self, view: &View, mine: &Announced) -> bool {
+        self.tally_if_short().is_some_and(|their| {
+            let tallied =
+                view.revoked_beyond(Tally { count: 0, crowded: u8::MAX, ..their }, mine.log_end).len();
+            let shortfall = usize::from(their.count).saturating_sub(tallied);
+            shortfall > 0 && self.count.checked_sub(mine.count) == Some(shortfall as u32)
+        })
+    }
+
+    fn tally_if_short(&self) -> Option<Tally> {
+        self.tally.filter(|_| self.sketch.cells() < ANNOUNCED_CELLS)
     }
 
     /// Guesses that the peer has revoked `their_news`, and lacks some of the last revocations to come before link-up.

@@ -6,6 +6,7 @@
 //! shortcut: reconciliation finds whatever it misses.
 
 use super::comparing::Prepared;
+use super::short_sketch::{self, LastPeer};
 use super::tally;
 use crate::fact::{Fact, Key};
 use crate::ingest::Delivery;
@@ -29,6 +30,8 @@ const LEAST_PACKED_BYTES: usize = 70;
 pub struct Announced {
     pub(super) keys: Vec<Key>,
     pub(super) count: u32,
+    /// Every mark falls in it, so it shows whether the peer has the same.
+    pub(super) first_cell: [u8; Sketch::CELL_BYTES],
     pub(super) tally: Option<Tally>,
     pub(super) has_pushed_by_tally: bool,
     pub(super) log_end: Position,
@@ -36,31 +39,45 @@ pub struct Announced {
 }
 
 /// This side's announcement, for link-up.
-pub fn announce(view: &View) -> store::Result<(Announcement, Announced)> {
+pub fn announce(view: &View, last_peer: &LastPeer) -> store::Result<(Announcement, Announced)> {
     let marks = Tier::RevokedMembers.span();
     let count = view.sum(&marks, &Counts::default())?.count.try_into().unwrap_or(u32::MAX);
-    let cells = view.sum(&marks, &Sketch::empty(ANNOUNCED_CELLS))?.to_bytes().into();
+    let mut cells = view.sum(&marks, &Sketch::empty(ANNOUNCED_CELLS))?.to_bytes();
+    let first_cell = cells.as_chunks().0[0];
     // Five revocations of unusual size leave no room for the tally. It matters more than the fifth only beside a flood,
     // and there so does its filter.
     let beside_tally = PADDED_ANNOUNCEMENT_BYTES - size_without_revocations(count);
-    let (tally, mut filter) = (view.tally(), KeyFilter::EMPTY);
+    let (tally, mut filter, mut tallied) = (view.tally(), KeyFilter::EMPTY, Vec::new());
     let room = match tally.filter(|tally| tally.is_flooded) {
         Some(tally) => {
-            view.tallied_keys(tally.since, view.end())
-                .try_for_each(|key| key.map(|key| filter.insert(&key)))?;
+            tallied = view.tallied_keys(tally.since, view.end()).collect::<store::Result<_>>()?;
+            tallied.iter().for_each(|key| filter.insert(key));
             beside_tally - if filter == KeyFilter::EMPTY { 0 } else { KeyFilter::BYTES }
         }
         None => ANNOUNCED_REVOCATIONS_BYTES,
     };
-    let (latest, keys) = pack(view, view.recently_revoked()?, room)?;
+    let mut packer = Packer::new(view);
+    let mut keys = pack_more(view, &mut packer, view.recently_revoked()?, room)?;
+    let latest = packer.bytes.clone();
+    // Beside a filter, a whole sketch that begins with the prefix would be misread.
+    if filter != KeyFilter::EMPTY
+        && (last_peer.calls_for_short_sketch() || cells.starts_with(&short_sketch::PREFIX))
+    {
+        tallied.retain(|key| !keys.contains(key));
+        keys.extend(pack_more(view, &mut packer, tallied, latest.len() + short_sketch::FURTHER_BYTES)?);
+        cells = short_sketch::encode(&packer.bytes[latest.len()..], &cells);
+    }
     let tally = tally.filter(|_| latest.len() <= beside_tally);
     let announcement = Announcement {
         latest: latest.into(),
         count,
-        cells,
+        cells: cells.into(),
         tally: tally.map(|tally| Tally { filter, ..tally }),
     };
-    Ok((announcement, Announced { keys, count, tally, log_end: view.end(), ..Announced::default() }))
+    Ok((
+        announcement,
+        Announced { keys, count, first_cell, tally, log_end: view.end(), ..Announced::default() },
+    ))
 }
 
 /// The message's number, two lengths, the `count`, the sketch and the tally.
@@ -75,7 +92,19 @@ pub(super) fn pack(
     keys: impl IntoIterator<Item = Key>,
     room: usize,
 ) -> store::Result<(Vec<u8>, Vec<Key>)> {
-    let (mut packer, mut packed) = (Packer::new(view), Vec::new());
+    let mut packer = Packer::new(view);
+    let packed = pack_more(view, &mut packer, keys, room)?;
+    Ok((packer.bytes, packed))
+}
+
+/// The same, behind what the `packer` holds, which counts towards the `room`.
+fn pack_more(
+    view: &View,
+    packer: &mut Packer,
+    keys: impl IntoIterator<Item = Key>,
+    room: usize,
+) -> store::Result<Vec<Key>> {
+    let mut packed = Vec::new();
     for key in keys {
         let before = packer.bytes.len();
         if before + LEAST_PACKED_BYTES > room {
@@ -88,7 +117,7 @@ pub(super) fn pack(
             packed.extend((packer.bytes.len() > before).then_some(key));
         }
     }
-    Ok((packer.bytes, packed))
+    Ok(packed)
 }
 
 /// The first of `revocations`, whole, in no more messages than a peer keeps while it waits for a chain.

@@ -5,29 +5,40 @@
 //! effect, and no fault in them is reported: whether the meeting goes on would tell an outsider what the bytes were.
 
 use super::channel::Channel;
-use super::eager;
+use super::{eager, short_sketch};
 use crate::fact::{Fact, FactId};
 use crate::meeting::Host;
+use crate::meeting::message::Announcement;
 
 #[derive(Default)]
 pub struct EarlyReading {
     has_read: bool,
+    /// What has been read, while it waits for the further revocations of a short sketch.
+    waiting: Vec<Fact>,
     taken: Vec<FactId>,
 }
 
 impl EarlyReading {
     /// The announced revocations of trusted keys, unverified. It waits for all of them, since a second commit would
-    /// cost a phone more than their airtime.
-    pub fn read(&mut self, host: &Host, channel: &Channel) -> Option<Vec<Fact>> {
-        if self.has_read {
+    /// cost a phone more than their airtime. So with a short sketch it leaves them for the tag, unless the link `is_cut`.
+    /// A single one does not wait for that, since it is usually the only news.
+    pub fn read(&mut self, host: &Host, channel: &Channel, is_cut: bool) -> Option<Vec<Fact>> {
+        if self.has_read && self.waiting.is_empty() {
             return None;
         }
-        let packed = channel.unauthenticated_revocations()?;
-        self.has_read = true;
-        let (trust, mut heard) = (host.ledger.trust().ok()?, eager::hear(host, &packed).ok()?);
-        heard.retain(|fact| {
-            fact.as_revocation().is_some_and(|it| trust.looks_trusted(&it.key).unwrap_or(false))
-        });
+        let start = channel.unauthenticated_announcement()?;
+        let (packed, cells) = Announcement::latest_in(&start)?;
+        if !std::mem::replace(&mut self.has_read, true) {
+            let trust = host.ledger.trust().ok()?;
+            self.waiting = eager::hear(host, packed).ok()?;
+            self.waiting.retain(|fact| {
+                fact.as_revocation().is_some_and(|it| trust.looks_trusted(&it.key).unwrap_or(false))
+            });
+        }
+        if self.waiting.len() > 1 && !is_cut && cells.is_none_or(|cells| cells == short_sketch::PREFIX) {
+            return None;
+        }
+        let heard = std::mem::take(&mut self.waiting);
         self.taken = heard.iter().map(Fact::id).collect();
         (!heard.is_empty()).then_some(heard)
     }

@@ -14,4 +14,5 @@ pub(super) mod hearsay;
 pub(super) mod own_standing;
 pub(super) mod reply;
 mod rewind;
+pub(super) mod short_sketch;
 pub(super) mod tally;

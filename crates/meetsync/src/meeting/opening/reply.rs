@@ -160,8 +160,9 @@ impl Replier {
         let is_due = guessed.as_ref().is_none_or(|guessed| guessed.new_keys > MANY_REVOCATIONS);
         let tallied = if is_due { openings.beyond_tally(view)? } else { Vec::new() };
         self.pushed = tallied.iter().map(|mark| mark.at).collect();
-        self.unfinished =
-            Some(Unfinished { openings, guessed, goes_second, tries_crowds: sets_crowds_apart && is_due });
+        let tries_crowds =
+            sets_crowds_apart && is_due && !openings.theirs.seems_only_ahead(view, &openings.mine);
+        self.unfinished = Some(Unfinished { openings, guessed, goes_second, tries_crowds });
         let reply = if tallied.is_empty() { self.finish(view)? } else { None };
         Ok((reply.unwrap_or(Reply { marks: tallied, ..Reply::default() }), many))
     }

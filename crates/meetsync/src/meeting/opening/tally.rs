@@ -1,7 +1,6 @@
 //! The tally behind an announcement's sketch: its encoding, and the revocations that it calls for at once. Earlier
 //! releases ignore it, and send only zeros there.
 
-use itertools::Itertools;
 use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserializer, Serializer};
@@ -34,33 +33,50 @@ impl Meeting {
             return Ok(false);
         }
         let view = host.view()?;
-        let keys = lacked_keys(&view, mine, theirs)?;
+        let [likely, others] = lacked_keys(&view, mine, theirs, self.common.channel.is_peer_partial())?;
         // One message is one commit, but a slow link may be cut before all of it has crossed.
         let is_slow = host.now.saturating_sub(self.common.timeouts.started()) >= SLOW_OPENING;
-        for keys in keys.chunks(if is_slow { EAGER_REVOCATIONS } else { PUSHED_BY_TALLY }) {
+        let at_once = if is_slow { EAGER_REVOCATIONS } else { PUSHED_BY_TALLY };
+        for keys in likely.chunks(at_once).chain(others.chunks(at_once)) {
             let (packed, keys) =
                 eager::pack(&view, keys.iter().copied(), 2 * PUSHED_BY_TALLY * EAGER_BYTES_EACH)?;
             mine.keys.extend(keys);
             self.common.outgoing.extend((!packed.is_empty()).then(|| Message::Latest(packed.into())));
         }
-        Ok(!keys.is_empty())
+        Ok(!likely.is_empty() || !others.is_empty())
     }
 }
 
-/// Some that the peer probably lacks, and that were not announced: those that its filter lacks, or without one as many of
-/// the latest as this side counts more.
-fn lacked_keys(view: &View, mine: &Announced, theirs: &Announcement) -> store::Result<Vec<Key>> {
-    let Some((own, their)) = mine.tally.zip(theirs.tally) else { return Ok(Vec::new()) };
+/// Some that the peer may lack, and that were not announced. First come those that its filter lacks, or without one as many
+/// of the latest as this side counts more.
+///
+/// What a peer lacks is often not what came last, so one that has no filter gets the other tallied keys too. That is
+/// needed once, since it then sees the flood. A partial device may never see it, and gets no others.
+fn lacked_keys(
+    view: &View,
+    mine: &Announced,
+    theirs: &Announcement,
+    is_peer_partial: bool,
+) -> store::Result<[Vec<Key>; 2]> {
+    let Some((own, their)) = mine.tally.zip(theirs.tally) else { return Ok(Default::default()) };
     let may_decode = mine.count.abs_diff(theirs.count) as usize <= ANNOUNCED_CELLS;
-    let candidates = match their.filter {
+    let likely = match their.filter {
         KeyFilter::EMPTY if may_decode || !(own.is_flooded || their.is_flooded) => 0,
         KeyFilter::EMPTY => view.revoked_beyond(Tally { crowded: u8::MAX, ..their }, mine.log_end).len(),
         _ => usize::from(u8::MAX),
     };
-    let keys = view.tallied_keys(their.since, mine.log_end).take(candidates);
-    keys.filter_ok(|key| !their.filter.may_have(key) && !mine.keys.contains(key))
-        .take(PUSHED_BY_TALLY)
-        .collect()
+    let candidates = if likely == 0 || is_peer_partial { likely } else { usize::from(u8::MAX) };
+    let mut lacked: [Vec<Key>; 2] = Default::default();
+    for (place, key) in view.tallied_keys(their.since, mine.log_end).take(candidates).enumerate() {
+        let key = key?;
+        if !their.filter.may_have(&key) && !mine.keys.contains(&key) {
+            lacked[usize::from(place >= likely)].push(key);
+        }
+        if lacked.iter().map(Vec::len).sum::<usize>() == PUSHED_BY_TALLY {
+            break;
+        }
+    }
+    Ok(lacked)
 }
 
 /// Neither a missing tally nor an empty filter takes a byte.

@@ -105,7 +105,7 @@ impl Listening {
     pub fn announce(&mut self, common: &mut Common, host: &Host) {
         if !std::mem::replace(&mut self.has_announced, true) && self.is_outage {
             // The latest need not wait for the handshake.
-            let announcement = host.view().and_then(|view| eager::announce(&view));
+            let announcement = host.view().and_then(|view| eager::announce(&view, host.last_peer));
             common.outgoing.extend(announcement.map(|(it, _)| Message::Announcement(it)));
         }
     }
@@ -122,7 +122,7 @@ impl Listening {
                     if said.latest.len() > ANNOUNCED_REVOCATIONS_BYTES {
                         return Err(Failure::Protocol("it announces too much"));
                     }
-                    host.ledger.keep_packed(Origin::Announcement, &said.latest);
+                    host.ledger.keep_packed(Origin::Announcement, &said.revocations());
                 }
                 (Message::Chain(shown), Some(peer))
                     if !std::mem::replace(&mut self.has_heard_chain, true) =>

@@ -11,4 +11,5 @@ mod overtaking;
 pub mod partial_carriers;
 pub mod quiet;
 pub mod reach;
+mod short_sketches;
 pub mod surveys;

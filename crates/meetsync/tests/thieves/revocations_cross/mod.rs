@@ -10,3 +10,4 @@ pub mod full_carrier;
 pub mod full_carrier_junk;
 pub mod left_behind;
 pub mod probing;
+mod short_sketches;
