@@ -4,7 +4,7 @@ Status: open (stall). **A stolen key that poses as release 0.2.0.** A device wit
 
 **Bred by** [the fix of bug 9900](../decisions/uncompared-heads.md), knowingly. It breaks promise 11. Nothing tells a thief from an honest peer of release 0.2.0, which may hold a removal. A partial device of that release refused these questions always.
 
-The thief must meet each device, and again after each whole witness. A device that has only such devices as witnesses refuses too, once its earlier agreements have expired. The part `phones_mixed` of `scripts/check-promises` reports such refusals under promise 11, also where the old peers are honest: 3 in one run.
+The thief must meet each device, and again after each whole witness. A device that has only such devices as witnesses refuses too, once its earlier agreements have expired. The part `phones_mixed` of `scripts/check-promises` reports such refusals under promise 11, also where the old peers are honest: 3 in each of two runs.
 
 **Rejected.** Counting each key only once in a period would bring back the wrong yes, since an honest old depot is met several times a day. The bug ends when a release no longer gives full meetings to 0.2.0.
 

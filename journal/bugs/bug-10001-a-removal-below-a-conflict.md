@@ -13,6 +13,8 @@ The cost is a refusal, as `not_agreed`, after an ordinary conflict that came by 
 - A device that already held the conflict does not refuse after meeting such a peer. Otherwise any stolen phone could stop the answers about every team that is in conflict.
 - The rule goes by the agreement with the partial peer. It does not apply if that peer vouched for nothing, or once that agreement has been dropped for room.
 
-Sending the version in force along with conflicting heads would end most of this. It was not built, and a partial device holds that version only if it was a head there once, and no compaction has followed.
+With the fix, one fleet of the part `regions` still had 24 of about 20,000 answers about kept teams that differed from the twin's below a conflict, in two episodes. Two runs without it had 5 and 16, so those runs show no gain. In both episodes the devices that keep the team all lacked a second list under the version in force, and answered on each other's agreements.
+
+Sending the versions down to the one in force along with conflicting heads would end most of this. It was not built, and a partial device holds such a version only if it was a head there once, and no compaction has followed.
 
 **Tests.** `a_conflict_that_comes_as_heads_ends_the_answers_from_below_it` holds the fixed part. `a_removal_below_a_conflict_counts_even_if_the_next_witness_lacks_it` is marked.
