@@ -39,6 +39,7 @@ def work_out(history):
                     continue
                 # A report can only count against the device that gives it.
                 outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and not met_damage_midway(run, meeting) and meeting.body["outcome"]
+                outcome = "partial" if outcome == "cut" and may_be_cut_in_the_heads(history, run, meeting) else outcome
                 add(history, run, meeting, peer, meeting.start, meeting.end, outcome or None)
                 add(history, peer, meeting, run, max(meeting.start - history.skew, peer.linked_at), end, None)
 
@@ -63,6 +64,11 @@ def was_refused_midway(history, run, peer, meeting):
 def met_damage_midway(run, meeting):
     """A failed read makes the outcome `cut`, even after the last agreement. Only damage that the recorder has done explains one."""
     return run.on_damage and meeting.body["outcome"] == "cut" and meeting.body.get("fault") == "disk" and meeting.body.get("witnessed")
+
+
+def may_be_cut_in_the_heads(history, run, meeting):
+    """A partial device has caught up once all that it keeps is agreed, even if the link goes while other scopes' heads still cross."""
+    return history.keeps.get(run.device) and meeting.body.get("fault") == "link" and meeting.body.get("witnessed")
 
 
 def add(history, run, meeting, peer, start, end, outcome):

@@ -31,6 +31,28 @@ class Keeper(Phone):
     KEEP = ["t"]
 
 
+class CutVisitor(Script):
+    """`b` is new, and its only meeting is cut. `a` is not above it."""
+
+    KIT, DEVICES = [*KIT, roster("r1", 1, "C")], "ab"
+    CUT = {"outcome": "cut", "fault": "link", "witnessed": True}
+
+    def chapters(self):
+        return (self.asking,)
+
+    def asking(self):
+        self.note("visitor", device="b", key="B", keep=self.said("it keeps", ["t"]))
+        self.start("a", *FIRST, "r1")
+        self.start("b", *FIRST, caught_up=False)
+        for device in "ab":
+            self.link(device)
+        self.call("b", "meetings", self.CUT, "the meeting", address="a")
+        self.follow("b", *self.said("it gets", ["r1"]))
+        self.call("b", "trusted", {"answer": "trusted"}, key="C")
+        for device in "ab":
+            self.follow(device)
+
+
 class Partial(unittest.TestCase):
     def test_an_honest_one_passes(self):
         self.assertEqual(violations(Phone, {}), set())
@@ -42,3 +64,8 @@ class Partial(unittest.TestCase):
     def test_it_neither_refuses_nor_leaves_out_what_it_keeps(self):
         self.assertEqual(violations(Phone, {"a device": stale("not_kept")}), {HONEST})
         self.assertEqual(violations(Keeper, {}), {HONEST, SAME})
+
+    def test_a_cut_meeting_catches_it_up_only_if_it_got_all_that_it_keeps(self):
+        self.assertEqual(violations(CutVisitor, {}), set())
+        for lies in {"it gets": []}, {"it keeps": []}, {"the meeting": {**CutVisitor.CUT, "witnessed": False}}:
+            self.assertIn(AS_WHOLE, violations(CutVisitor, lies))
