@@ -145,6 +145,10 @@ impl<T: Schedulable> FairQueue<T> {
         self.root.len
     }
 
+    pub fn has(&self, rank: Rank) -> bool {
+        self.root.has(rank as usize)
+    }
+
     pub fn spare_len(&self) -> usize {
         self.root.spare()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::meeting::wire::{
-    Channel, List, Message, NewsMessage, RunMessage, SponsorDigest, StreamMessage,
+    Channel, List, Message, NewsMessage, RemovalsMessage, RunMessage, SponsorDigest, StreamMessage,
 };
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
@@ -129,6 +129,10 @@ fn rare_messages() -> Vec<Message> {
     news.into_iter()
         .map(|news| Message::News(news(List(vec![[7; 8]]))))
         .chain([no_room, lacks, under])
+        .chain(
+            [RemovalsMessage::Names, RemovalsMessage::Want]
+                .map(|form| Message::Removals(form(List(vec![[7; 8]])))),
+        )
         .chain([RunMessage::Begin, RunMessage::End, RunMessage::Arrived(2)].map(Message::Run))
         .chain([StreamMessage::Invite(7), StreamMessage::Stop, within].map(Message::Stream))
         .collect()

@@ -12,6 +12,7 @@ use super::limits::{
 use super::message::Message;
 use super::transfer::called_revoked;
 use super::transfer::news::NewsMessage;
+use super::transfer::removals::{self, RemovalsMessage};
 use super::transfer::stream::{MAX_WITHIN, StreamMessage};
 use super::{Failure, Fault, Result};
 use crate::fact::limits::MAX_CHAIN;
@@ -34,6 +35,9 @@ pub fn check(message: &Message) -> Result<()> {
             (can_be(digests.0.iter().map(|it| &it.sponsor), called_revoked::DIGESTS), SUBTREES)
         }
         Message::Stream(StreamMessage::Within(subtrees)) => (can_be(&subtrees.0, MAX_WITHIN), SUBTREES),
+        Message::Removals(RemovalsMessage::Names(names) | RemovalsMessage::Want(names)) => {
+            (names.0.len() <= removals::NAMES, "it names too many removals")
+        }
         Message::Hearsay(hearsay) => {
             (hearsay.keys.len() <= Hearsay::MAX_KEYS, "it repeats the word of too many keys")
         }

@@ -30,7 +30,7 @@ use crate::meeting::limits::{
 };
 use crate::meeting::message::{FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::called_revoked;
-use crate::meeting::transfer::{news, runs, stream};
+use crate::meeting::transfer::{news, removals, runs, stream};
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -558,6 +558,7 @@ impl Channel {
                         heads::LEAN_NUMBER,
                         called_revoked::NUMBER,
                         runs::NUMBER,
+                        removals::NUMBER,
                         stream::NUMBER,
                     ]
                     .contains(number)

@@ -19,6 +19,7 @@ mod outbox;
 mod packing;
 mod pipeline;
 mod reader;
+pub(super) mod removals;
 pub(super) mod runs;
 mod samples;
 pub(super) mod shown;

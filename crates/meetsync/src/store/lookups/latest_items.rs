@@ -164,6 +164,13 @@ impl View {
         in_order(&items).map(|item| item.name).collect()
     }
 
+    /// Whether a roster is in the lists, and so is known to be held without a read.
+    pub(crate) fn is_latest_roster(&self, name: &[u8; 8]) -> bool {
+        ROSTER_KINDS
+            .iter()
+            .any(|kind| self.latest_items.lists[*kind as usize].iter().any(|it| it.name == *name))
+    }
+
     /// Notes an enrollment, or the revocation of the key with this `name`.
     pub(in crate::store) fn note_latest(
         &mut self,

@@ -2,4 +2,5 @@
 
 mod edits;
 mod heads;
+mod latest_removals;
 mod lean_devices;

@@ -1,7 +1,7 @@
 //! A peer has only so many names looked up, and only what was named is sent ahead of the rest.
 
 use meetsync::Side;
-use meetsync::meeting::wire::{List, Message, NewsMessage};
+use meetsync::meeting::wire::{List, Message, NewsMessage, RemovalsMessage};
 use meetsync_testkit::Network;
 
 use crate::by_hand::{Call, assert_ended_because, tell};
@@ -63,4 +63,41 @@ fn only_a_few_names_are_looked_up_and_only_what_was_named_is_sent() {
         1
     );
     assert_eq!(call.count_heard(Message::carries_facts), 0);
+}
+
+#[test]
+fn removals_are_named_and_asked_for_once_and_only_a_few() {
+    let net = Network::new();
+    let (thief, victim) = (&net.teams[0][3], net.device(&net.teams[1][3], &[]));
+    let names =
+        |count: u64| Message::Removals(RemovalsMessage::Names((0..count).map(u64::to_be_bytes).collect()));
+    let want = || Message::Removals(RemovalsMessage::Want(List(vec![[7; 8]])));
+    for (said, reason) in [
+        (vec![names(49)], "too many removals"),
+        (vec![names(48), names(1)], "out of turn"),
+        (vec![want()], "out of turn"),
+        (vec![names(1), want(), want()], "out of turn"),
+    ] {
+        assert_ended_because(tell(thief, &victim, vec![said]), reason);
+    }
+}
+
+#[test]
+fn only_the_removals_that_were_named_are_sent() {
+    let net = Network::new();
+    let (admin, members) = (&net.teams[1][0], Vec::from_iter(&net.teams[1]));
+    let versions = |team: String| [admin.roster(&team, 1, &members), admin.roster(&team, 2, &members[..3])];
+    let rosters = Vec::from_iter((0..60).flat_map(|team| versions(format!("{}/{team}", admin.scope))));
+    let victim = net.device(&net.teams[1][3], &rosters);
+    for (wanted, is_sent) in [(&rosters[119], true), (&rosters[118], false), (&rosters[1], false)] {
+        let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
+        let want = RemovalsMessage::Want(List(vec![*wanted.id().0.first_chunk().unwrap()]));
+        call.say([RemovalsMessage::Names(List(Vec::new())), want].map(Message::Removals)).listen();
+        let are_names =
+            |it: &Message| matches!(it, Message::Removals(RemovalsMessage::Names(it)) if it.0.len() == 48);
+        assert_eq!(
+            (call.count_heard(are_names), call.count_heard(Message::carries_facts)),
+            (1, is_sent.into())
+        );
+    }
 }

@@ -86,3 +86,13 @@ fn so_are_the_words_about_a_stream() {
         assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
+
+#[test]
+fn so_are_the_names_of_removals() {
+    use meetsync::meeting::wire::RemovalsMessage::{Names, Want};
+    for (message, form) in [(Names(List(vec![[7; 8]])), 0), (Want(List(vec![[7; 8]])), 1)] {
+        let bytes = [&[84, form, 1][..], &[7; 8]].concat();
+        assert_eq!(Message::Removals(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}

@@ -1,0 +1,1 @@
+# The latest removals are named with the first answers
