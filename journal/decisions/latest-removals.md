@@ -48,6 +48,7 @@ Each cell has the time before and after. On a link that buffers a whole window, 
 | The leader names with its first questions, on a slow link | **Failed.** Its first flight has 192 bytes until the dialer's echo, so the names pushed the questions back by 175 ms. Meetings of 1.5 s then stopped converging, which an existing test caught. It also cost idle meetings bytes |
 | On a slow link, the leader holds its facts until the request has come | Built instead. The request waits behind the follower's sketch anyway |
 | Naming in every meeting that differs | **Failed.** The removals left ahead of the search's facts, and an ordinary meeting took 5 commits in place of 2 |
+| Letting one region fill all 48 places | **Failed.** A thief's puppets had them all. Their rosters failed for want of their signers and were sent again, and a meeting of 60 KB no longer agreed on the honest members, which a test of the simulator caught. A region now has 12 places. The virtual times did not change, and the real processes were measured before that |
 | Pushing what the peer's names lack, with no request | Not built. It saves a round trip, but two lists differ after a bulk load or a restart, and dozens of rosters would cross in vain |
 | Sending the names as `News` | Not built. Release 0.2.0 takes that for a backlog, and takes only one page |
 | Dropping the ranking of the removals that the search finds | Not done. It serves the meetings that name nothing, and peers of release 0.2.0 |
@@ -56,7 +57,7 @@ Each cell has the time before and after. On a link that buffers a whole window, 
 
 ## What is left
 
-- **The list holds 48, however recent they are.** The fleet signs 5 removals an hour, which that covers for hours. If every roster of a surge dropped a member, 48 would be about a minute's, and the rest would wait for the heads as before.
+- **The list holds 48, and 12 of one region, however recent they are.** The fleet signs 5 removals an hour, which that covers for hours. If every roster of a surge dropped a member, 48 would be about a minute's, and the rest would wait for the heads as before.
 - After a bulk load, every version above the first counts as a removal. Such rosters take places in the list until real removals push them out, and then cross early for no reason.
 - A meeting of 2 s on the poor link has room for about 20 removals.
 - A peer of release 0.2.0 skips the names.

@@ -13,11 +13,14 @@ use crate::meeting::limits::BYTES_PER_ITEM;
 use crate::meeting::message::Message;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::{Failure, Host, Result, Side};
-use crate::store::{NewsKind, View};
+use crate::store::View;
 
 pub const NUMBER: u8 = 84;
 /// So many are named. Earlier ones cross with the search, the heads or the news, which may take a longer meeting.
 pub const NAMES: usize = 48;
+/// And so many from below one child of a root. A thief would otherwise fill all the places that others leave, and its rosters
+/// would take the link during the first steps of the search.
+const NAMES_OF_REGION: usize = 12;
 /// A link is slow if the dialer's first flight took this long. A first window of facts then takes most of a short meeting.
 const SLOW_FLIGHT: Duration = Duration::from_millis(150);
 
@@ -51,7 +54,7 @@ impl Removals {
         if self.named.is_some() {
             return None;
         }
-        let mut names = view.latest_items(NewsKind::Removal, |_| true);
+        let mut names = view.latest_removals(NAMES_OF_REGION);
         names.truncate(NAMES);
         names.retain(|name| !self.heard.as_ref().is_some_and(|heard| heard.contains(name)));
         // The follower's list asks for the leader's, even if it is empty.

@@ -164,6 +164,18 @@ impl View {
         in_order(&items).map(|item| item.name).collect()
     }
 
+    /// The removals in that order, but only so many from the subtree of each child of a root.
+    pub(crate) fn latest_removals(&self, most_each: usize) -> Vec<[u8; 8]> {
+        let items = self.latest_items.lists[NewsKind::Removal as usize].iter().collect_vec();
+        let mut counts = hashbrown::HashMap::<_, usize>::new();
+        let has_place = |item: &&LatestItem| {
+            let count = counts.entry([item.path[0], item.path[1]]).or_default();
+            *count += 1;
+            *count <= most_each
+        };
+        in_order(&items).filter(has_place).map(|item| item.name).collect()
+    }
+
     /// Whether a roster is in the lists, and so is known to be held without a read.
     pub(crate) fn is_latest_roster(&self, name: &[u8; 8]) -> bool {
         ROSTER_KINDS

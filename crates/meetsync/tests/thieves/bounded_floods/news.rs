@@ -84,20 +84,27 @@ fn removals_are_named_and_asked_for_once_and_only_a_few() {
 
 #[test]
 fn only_the_removals_that_were_named_are_sent() {
-    let net = Network::new();
-    let (admin, members) = (&net.teams[1][0], Vec::from_iter(&net.teams[1]));
-    let versions = |team: String| [admin.roster(&team, 1, &members), admin.roster(&team, 2, &members[..3])];
-    let rosters = Vec::from_iter((0..60).flat_map(|team| versions(format!("{}/{team}", admin.scope))));
-    let victim = net.device(&net.teams[1][3], &rosters);
-    for (wanted, is_sent) in [(&rosters[119], true), (&rosters[118], false), (&rosters[1], false)] {
-        let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
-        let want = RemovalsMessage::Want(List(vec![*wanted.id().0.first_chunk().unwrap()]));
-        call.say([RemovalsMessage::Names(List(Vec::new())), want].map(Message::Removals)).listen();
-        let are_names =
-            |it: &Message| matches!(it, Message::Removals(RemovalsMessage::Names(it)) if it.0.len() == 48);
-        assert_eq!(
-            (call.count_heard(are_names), call.count_heard(Message::carries_facts)),
-            (1, is_sent.into())
-        );
+    for (regions, names) in [(1, 12), (6, 48)] {
+        let net = Network::new();
+        let admins = Vec::from_iter((0..regions).map(|it| net.admin(&net.root, &format!("far{it}"))));
+        let members = Vec::from_iter(&net.teams[1]);
+        let rosters = Vec::from_iter((0..60).flat_map(|team| {
+            let admin = &admins[team % regions];
+            [(1, 6), (2, 3)].map(|(version, size)| {
+                admin.roster(&format!("{}/{team}", admin.scope), version, &members[..size])
+            })
+        }));
+        let facts = Vec::from_iter(admins.iter().map(|admin| admin.enrollment()).chain(rosters.clone()));
+        let victim = net.device(&net.teams[1][3], &facts);
+        for (wanted, is_sent) in [(&rosters[119], true), (&rosters[118], false), (&rosters[1], false)] {
+            let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
+            let want = RemovalsMessage::Want(List(vec![*wanted.id().0.first_chunk().unwrap()]));
+            call.say([RemovalsMessage::Names(List(Vec::new())), want].map(Message::Removals)).listen();
+            let are_names = |it: &Message| matches!(it, Message::Removals(RemovalsMessage::Names(it)) if it.0.len() == names);
+            assert_eq!(
+                (call.count_heard(are_names), call.count_heard(Message::carries_facts)),
+                (1, is_sent.into())
+            );
+        }
     }
 }
