@@ -28,9 +28,9 @@ Each cell has the time before and after. On a link that buffers a whole window, 
 
 | link | removals that crossed, of 24: before; after | the slowest, in seconds: before; after |
 | --- | --- | --- |
-| standard | 24; 24 | 1.56; 0.56 |
-| weak | 4; 24 | cut; 0.70 |
-| poor | 0; 24 | cut; 1.61 |
+| standard | 24; 24 | 1.56; 0.52 |
+| weak | 4; 24 | cut; 0.66 |
+| poor | 0; 24 | cut; 1.65 |
 
 ## What it costs
 
@@ -48,10 +48,12 @@ Each cell has the time before and after. On a link that buffers a whole window, 
 | The leader names with its first questions, on a slow link | **Failed.** Its first flight has 192 bytes until the dialer's echo, so the names pushed the questions back by 175 ms. Meetings of 1.5 s then stopped converging, which an existing test caught. It also cost idle meetings bytes |
 | On a slow link, the leader holds its facts until the request has come | Built instead. The request waits behind the follower's sketch anyway |
 | Naming in every meeting that differs | **Failed.** The removals left ahead of the search's facts, and an ordinary meeting took 5 commits in place of 2 |
-| Letting one region fill all 48 places | **Failed.** A thief's puppets had them all. Their rosters failed for want of their signers and were sent again, and a meeting of 60 KB no longer agreed on the honest members, which a test of the simulator caught. A region now has 12 places. The virtual times did not change, and the real processes were measured before that |
+| Letting one region fill all 48 places | **Failed.** A thief's puppets had them all. Their rosters failed for want of their signers and were sent again, and a meeting of 60 KB no longer agreed on the honest members, which a test of the simulator caught. A region now has 12 places. The virtual times did not change |
 | Pushing what the peer's names lack, with no request | Not built. It saves a round trip, but two lists differ after a bulk load or a restart, and dozens of rosters would cross in vain |
 | Sending the names as `News` | Not built. Release 0.2.0 takes that for a backlog, and takes only one page |
 | Dropping the ranking of the removals that the search finds | Not done. It serves the meetings that name nothing, and peers of release 0.2.0 |
+
+An earlier run on real processes, without the limit for each region, also passed all 72, in up to 1.61 s.
 
 **A roster that overtakes the members.** If its signer is unknown, it fails as `Missing` and is sent again with the chain. A partial device drops one that is no head there, even if the members on their way make it keep that subtree. So the sender forgets having sent these once the members are settled. Each case has a test.
 
