@@ -10,7 +10,7 @@ use super::Hearsay;
 use crate::Caps;
 use crate::fact::{Key, Scope};
 use crate::fair_queue::cap_spans;
-use crate::store::address::{Span, Spans, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Generation, Position, Subtree};
 
 /// The spans on which one meeting has agreed so far with a witness.
@@ -61,6 +61,20 @@ pub struct CoveredHeads {
     /// Where it has had all that the witness lists, vouched for or not. Only catching up on heads asks.
     #[serde(skip)]
     pub(crate) had: Spans,
+}
+
+impl Agreement {
+    /// Whether it lacks the members, and the rosters or heads, of `most` subtrees at most. Those may be a thief's.
+    pub(super) fn leaves_out_few_teams(&self, most: usize) -> bool {
+        let are_few = |gaps: Vec<Span>, teams: usize| {
+            let subtrees = gaps.iter().map(address::subtree_around).unique().collect_vec();
+            subtrees.len() + teams <= most && subtrees.iter().all(|subtree| subtree.len() > 1)
+        };
+        let rosters = self.spans.gaps(&Tier::Rest.span()).collect_vec();
+        let heads = rosters.iter().flat_map(|gap| self.heads.spans.gaps(gap)).collect();
+        are_few(self.spans.gaps(&Tier::Members.span()).collect(), 0)
+            && (are_few(rosters, 0) || are_few(heads, self.heads.lacking.len()))
+    }
 }
 
 impl CoveredHeads {

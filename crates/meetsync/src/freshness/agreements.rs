@@ -16,7 +16,8 @@ use crate::Caps;
 use crate::fact::Scope;
 use crate::fair_queue::cap_spans;
 use crate::store::address::{self, Span, Spans, Tier, shifted};
-use crate::store::{Generation, Subtree, SubtreeSet};
+use crate::store::{self, Generation, Subtree, SubtreeSet};
+use crate::trust::Trust;
 
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
@@ -68,6 +69,21 @@ impl Agreements {
     /// How long ago anything was agreed. A store that was repaired since may have lost what it had agreed on.
     pub fn age(&self, generation: Generation, now: Duration) -> Option<Duration> {
         self.last.filter(|(then, _)| *then == generation).map(|(_, at)| now.saturating_sub(at))
+    }
+
+    /// Whether one of them is about nearly all teams, and has half of its period left. It decides only whether a meeting
+    /// compares heads, and no answer.
+    pub fn reach_all_teams(&self, trust: &Trust, now: Duration) -> store::Result<bool> {
+        for it in self.kept.iter().take_while(|it| now.saturating_sub(it.as_of) < self.period / 2) {
+            if it.generation == trust.view().generation()
+                && !self.ended.contains(&it.meeting)
+                && it.leaves_out_few_teams(self.caps.unsettled_named)
+                && trust.is_witness(&it.witness)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Adds what a meeting has agreed on so far.

@@ -1,10 +1,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::opening::channel::LinkKey;
 use super::{Brought, CutSearches, Failure, LastPeer, Result, SurveyPlaces};
 use crate::Caps;
 use crate::fact::Fact;
+use crate::freshness::Agreements;
 use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, OrphanOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
 
@@ -16,6 +19,7 @@ pub struct Host<'a> {
     pub surveys: &'a SurveyPlaces,
     pub searches: &'a CutSearches,
     pub last_peer: &'a LastPeer,
+    pub(crate) agreements: &'a Mutex<Agreements>,
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
     pub long_first_flight: bool,
@@ -93,6 +97,12 @@ impl Host<'_> {
         }
         let grants = self.ledger.trust()?.live_grants(&own)?;
         Ok(grants.iter().flat_map(|grant| grant.chain.iter()).any(|above| Some(above) == peer.last()))
+    }
+
+    /// Whether an agreement lets this device answer about nearly all teams, and will for a while.
+    pub(super) fn answers_for_all_teams(&self) -> store::Result<bool> {
+        let agreements = self.agreements.lock().clone();
+        agreements.reach_all_teams(&self.ledger.trust()?, self.now)
     }
 
     /// Whether this device can be a witness for `view`.

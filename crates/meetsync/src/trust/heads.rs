@@ -104,6 +104,11 @@ impl Trust<'_> {
             .filter(|known| self.view.rosters_since(known.end).is_some_and(|mut it| it.next().is_none()))
     }
 
+    /// Whether [`Self::all_heads`] will most likely read only the latest rosters.
+    pub(crate) fn has_earlier_heads(&self) -> bool {
+        self.earlier_heads().is_some()
+    }
+
     pub(crate) fn all_heads(&self, pause: &dyn Fn()) -> Result<Arc<AllHeads>> {
         if let Some(known) = self.all_heads_at_hand() {
             return Ok(known);

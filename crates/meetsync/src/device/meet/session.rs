@@ -93,6 +93,7 @@ impl Device {
             surveys: &inner.surveys,
             searches: &inner.searches,
             last_peer: &inner.last_peer,
+            agreements: &inner.agreements,
             ledger: &inner.ledger,
             link_key: &inner.link_key,
             idle_timeout: inner.settings.idle_timeout,

@@ -90,6 +90,11 @@ impl Common {
         Ok(())
     }
 
+    /// Whether the leader has said `Common`.
+    pub fn is_found(&self) -> bool {
+        self.only_own.is_some() || self.is_unsound
+    }
+
     /// The heads for this side's pages.
     pub fn others(&self) -> Vec<ListedHead> {
         let is_other = |id: &FactId| self.only_own.as_ref().is_none_or(|only| only.contains(&id.short()));

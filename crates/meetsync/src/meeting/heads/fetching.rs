@@ -45,6 +45,8 @@ pub struct Fetching {
     /// The pages that differ, in the order in which they are asked for.
     unasked: VecDeque<u8>,
     asked: Vec<u8>,
+    /// Those of them that come unasked, and would not have been asked for.
+    needless: Vec<u8>,
     /// The pages of which heads were wanted, in order, and for how many of them the peer has sent what it will.
     wanted: Vec<u8>,
     sent: usize,
@@ -61,7 +63,14 @@ pub struct Fetching {
 }
 
 impl Fetching {
-    pub fn new(host: &Host, own: &Offering, index: Index, is_lean: bool) -> Result<Self> {
+    /// An index of up to `unasked_pages` is followed by their lists.
+    pub fn new(
+        host: &Host,
+        own: &Offering,
+        index: Index,
+        is_lean: bool,
+        unasked_pages: usize,
+    ) -> Result<Self> {
         let Index { vouches, unlisted: List(mut unlisted), pages: List(theirs) } = index;
         let can_be = theirs.len() <= MAX_PAGES
             && unlisted.len() <= MAX_NAMED_SUBTREES
@@ -85,10 +94,12 @@ impl Fetching {
             }
             pages.push(span);
         }
-        let mut asked = Vec::new();
-        if is_lean && pages.len() == 1 {
-            // Its list follows unasked.
-            (asked, unasked) = (vec![0], Vec::new());
+        let (mut asked, mut needless) = (Vec::new(), Vec::new());
+        if pages.len() <= unasked_pages {
+            asked.extend(0..pages.len() as u8);
+            let is_needless = |page: &u8| pages.len() > 1 && !unasked.iter().any(|(_, it)| it == page);
+            needless.extend(asked.iter().copied().filter(is_needless));
+            unasked.clear();
         } else if is_lean {
             // Or a weak link would be cut before the same pages in every meeting.
             let first = own.names.draw();
@@ -110,6 +121,7 @@ impl Fetching {
             pages,
             unasked: unasked.into_iter().map(|(_, number)| number).collect(),
             asked,
+            needless,
             wanted: Vec::new(),
             sent: 0,
             wanted_heads: 0,
@@ -169,6 +181,8 @@ impl Fetching {
         self.asked.remove(self.asked.iter().position(|asked| *asked == page).ok_or(Failure::OUT_OF_TURN)?);
         if entries.len() > MAX_PAGE_HEADS {
             return Err(MALFORMED);
+        } else if self.needless.contains(&page) {
+            return Ok(None);
         }
         let (mut by_team, mut team) = (BTreeMap::<Scope, Vec<_>>::new(), Scope::ALL);
         for (place, entry) in (0..=u8::MAX).zip(&entries) {

@@ -1,18 +1,20 @@
-//! The opening and the end of a comparison of all heads, which every meeting with a partial device has.
+//! The opening and the end of a comparison of all heads by a sketch.
 //!
-//! Such a device gets no other rosters of the scopes that it does not keep. So the meeting waits for this comparison.
+//! A partial device gets no other rosters of the scopes that it does not keep. So each of its meetings has this comparison,
+//! and waits for it. Two whole devices have it only if one of them cannot answer about all teams yet.
 
 use super::common::Common;
 use super::offering::unlisted;
 use super::wire::{LeanMessage, Names, Summary};
 use crate::freshness::CoveredHeads;
 use crate::meeting::parameters::Parameters;
+use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::address::{Spans, Tier};
 
 #[derive(Default)]
 pub enum Lean {
-    /// Both sides are whole.
+    /// Both sides are whole, and the leader has not opened it.
     #[default]
     Needless,
     /// The peer has said nothing of it, and one of an earlier release never will. A leader has sent these heads' summary.
@@ -26,6 +28,9 @@ pub enum Lean {
 pub struct Comparing {
     /// From the estimate on, and until this side's index has been made.
     pub common: Option<Common>,
+    /// The leader's, until the follower has listed its own heads.
+    pub estimate: Option<Estimator>,
+    pub unasked_pages: usize,
     pub is_unsound: bool,
     pub has_said_done: bool,
     pub has_heard_done: bool,
@@ -34,9 +39,7 @@ pub struct Comparing {
 impl Lean {
     /// With what the leader says first.
     pub fn open(host: &Host, parameters: &Parameters) -> Result<(Self, Option<LeanMessage>)> {
-        if host.ledger.store().keep().is_none() && !parameters.is_peer_partial {
-            return Ok((Self::Needless, None));
-        } else if parameters.side == Side::Dialer {
+        if parameters.side == Side::Dialer {
             return Ok((Self::Unheard(None), None));
         }
         let (summary, covered) = summary_at_hand(host, parameters)?.unzip();
@@ -72,6 +75,11 @@ impl Lean {
 
     pub fn is_comparing(&self) -> bool {
         matches!(self, Self::Comparing(_))
+    }
+
+    /// An index of up to so many pages is followed by their lists.
+    pub fn unasked_pages(&self) -> usize {
+        if let Self::Comparing(it) = self { it.unasked_pages } else { 0 }
     }
 
     /// Whether the meeting need not wait for it.

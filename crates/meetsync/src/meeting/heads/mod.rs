@@ -5,7 +5,8 @@
 //! (`fetching`). Answers may rest on the pages that it has come to cover (`freshness/heads.rs`).
 //!
 //! Two whole devices never wait for any of this, since the search finds the same rosters in the end. A meeting with a
-//! partial device always compares them, and waits for that (`lean`).
+//! partial device always compares them, and waits for that (`lean`). Unless very much differs, a sketch first finds the heads
+//! that both sides have (`common`).
 
 mod common;
 mod fetching;
@@ -13,16 +14,20 @@ mod lean;
 mod offering;
 mod wire;
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use common::Common;
 use fetching::Fetching;
 use lean::Lean;
 use offering::{Offering, unlisted};
+use wire::UNASKED_PAGES;
 pub use wire::{HeadsMessage, LEAN_NUMBER, LeanMessage, NUMBER, Wanted};
 
 use super::message::Message;
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
-use super::transfer::Outbox;
+use super::transfer::{Outbox, Pipeline};
 use super::{Failure, Host, Result, Side};
 use crate::freshness::CoveredHeads;
 use crate::store::Subtree;
@@ -34,7 +39,16 @@ const BYTES_PER_HEAD: u64 = 256;
 
 #[derive(Default)]
 pub struct Heads {
+    /// Either side is partial.
+    is_lean: bool,
     lean: Lean,
+    /// Whether the follower cannot answer about all teams, and has said so.
+    is_wished: bool,
+    /// The same of this side, once that has mattered.
+    is_wished_here: Option<bool>,
+    pipeline: Arc<Pipeline>,
+    /// The pages whose lists have yet to follow this side's index.
+    unsent_lists: Range<u8>,
     offering: Option<Offering>,
     fetching: Option<Fetching>,
     /// The bytes of facts that had crossed when it began.
@@ -43,9 +57,33 @@ pub struct Heads {
 
 impl Heads {
     /// With what the leader says first.
-    pub fn new(host: &Host, parameters: &Parameters) -> Result<(Self, Option<Message>)> {
-        let (lean, first) = Lean::open(host, parameters)?;
-        Ok((Self { lean, offering: None, fetching: None, began_at: None }, first.map(Message::Lean)))
+    pub fn new(
+        host: &Host,
+        parameters: &Parameters,
+        pipeline: Arc<Pipeline>,
+    ) -> Result<(Self, Option<Message>)> {
+        let is_lean = host.ledger.store().keep().is_some() || parameters.is_peer_partial;
+        let (lean, first) = if is_lean { Lean::open(host, parameters)? } else { Default::default() };
+        Ok((Self { is_lean, lean, pipeline, ..Self::default() }, first.map(Message::Lean)))
+    }
+
+    /// To be called whenever so much differs that the meeting may be cut. A follower may have something to say then.
+    pub fn consider(&mut self, host: &Host, parameters: &Parameters) -> Result<Option<Message>> {
+        if self.is_lean || self.is_wished_here.is_some() {
+            return Ok(None);
+        }
+        let is_wished = *self.is_wished_here.insert(!host.answers_for_all_teams()?);
+        Ok((is_wished && parameters.side == Side::Dialer).then_some(Message::Lean(LeanMessage::Wish)))
+    }
+
+    /// Whether both sides are whole, and one of them cannot answer about all teams.
+    pub fn are_wished(&self) -> bool {
+        self.is_wished || self.is_wished_here == Some(true)
+    }
+
+    /// Whether two whole devices have begun to compare them by a sketch.
+    pub fn are_sketched_by_wish(&self) -> bool {
+        !self.is_lean && !matches!(self.lean, Lean::Needless)
     }
 
     /// Whether the leader may begin at all. With a partial device, that takes a peer that compares all heads.
@@ -60,34 +98,73 @@ impl Heads {
 
     /// Whether the meeting has to wait for heads.
     pub fn are_owed(&self) -> bool {
-        !self.lean.is_over()
+        self.is_lean && !self.lean.is_over()
     }
 
     /// Whether the peer may have a head that no other part of the meeting would bring, and that has not come.
     pub fn may_lack_any(&self) -> bool {
         let has_all = |fetching: &Fetching| fetching.had().gaps(&Tier::Rest.span()).next().is_none();
-        matches!(&self.lean, Lean::Comparing(it) if it.is_unsound || !self.fetching.as_ref().is_some_and(has_all))
+        self.is_lean
+            && matches!(&self.lean, Lean::Comparing(it) if it.is_unsound || !self.fetching.as_ref().is_some_and(has_all))
     }
 
     /// For the leader, once heads are due. It may be called again.
-    pub fn begin(&mut self, moved_bytes: u64) -> Option<Message> {
-        let is_first = self.began_at.is_none();
-        self.began_at.get_or_insert(moved_bytes);
-        (is_first && !self.lean.is_comparing()).then_some(Message::Heads(HeadsMessage::Begin))
+    pub fn begin(
+        &mut self,
+        host: &Host,
+        parameters: &Parameters,
+        moved_bytes: u64,
+        is_too_much_for_sketch: bool,
+    ) -> Result<Option<Message>> {
+        if self.have_begun() {
+            return Ok(None);
+        }
+        self.began_at = Some(moved_bytes);
+        if self.is_lean {
+            return Ok(None);
+        } else if is_too_much_for_sketch {
+            return Ok(Some(Message::Heads(HeadsMessage::Begin)));
+        }
+        let first;
+        (self.lean, first) = Lean::open(host, parameters)?;
+        Ok(first.map(Message::Lean))
     }
 
-    /// This side's index or estimate, if it is due.
+    /// This side's next step that takes time or many bytes, if one is due. Call it when nothing else waits to be sent.
     pub fn offer(&mut self, host: &Host, parameters: &Parameters) -> Result<Vec<Message>> {
-        if !self.have_begun() || self.offering.is_some() {
-            return Ok(Vec::new());
+        if let Some(offering) = &mut self.offering {
+            let list = self.unsent_lists.next().map(|page| offering.list(page)).transpose()?;
+            return Ok(Vec::from_iter(list.map(Message::Heads)));
         }
-        match &mut self.lean {
-            Lean::Comparing(it) if it.common.is_some() => Ok(Vec::new()),
-            Lean::Comparing(it) => {
-                Ok(vec![Message::Lean(it.common.insert(Common::new(host, parameters)?).estimate())])
+        // Two whole devices list their heads at the same time, from `Open` on.
+        let is_due = self.have_begun() || self.are_sketched_by_wish();
+        match self.lean {
+            Lean::Needless if is_due => self.make_index(host, parameters),
+            Lean::Unheard(_) if is_due => self.has_listed(host).map(|_| Vec::new()),
+            Lean::Comparing(_) => {
+                Ok(Vec::from_iter(self.sketch(host, parameters, is_due)?.map(Message::Lean)))
             }
-            _ => self.make_index(host, parameters),
+            _ => Ok(Vec::new()),
         }
+    }
+
+    /// The leader's estimate, or the follower's answer to it, once that side has listed its heads.
+    fn sketch(&mut self, host: &Host, parameters: &Parameters, is_due: bool) -> Result<Option<LeanMessage>> {
+        let may_list = matches!(&self.lean, Lean::Comparing(it) if it.common.is_none() && (is_due || it.estimate.is_some()));
+        let has_listed = may_list && self.has_listed(host)?;
+        let (Lean::Comparing(it), true) = (&mut self.lean, has_listed) else { return Ok(None) };
+        Ok(match (parameters.side, it.estimate.take()) {
+            (Side::Listener, _) => Some(it.common.insert(Common::new(host, parameters)?).estimate()),
+            (_, Some(theirs)) => {
+                Some(it.common.insert(Common::new(host, parameters)?).answer_estimate(&theirs)?)
+            }
+            (_, None) => None,
+        })
+    }
+
+    /// A first list takes a fifth of a second. A worker makes it, so that the meeting passes revocations on meanwhile.
+    fn has_listed(&self, host: &Host) -> Result<bool> {
+        Ok(host.ledger.trust()?.has_earlier_heads() || self.pipeline.list_heads(host))
     }
 
     fn make_index(&mut self, host: &Host, parameters: &Parameters) -> Result<Vec<Message>> {
@@ -95,14 +172,19 @@ impl Heads {
             Lean::Comparing(it) => {
                 let common = it.common.take().ok_or(Failure::OUT_OF_TURN)?;
                 it.is_unsound = common.is_unsound;
-                Offering::of(host, parameters, common.others(), unlisted(host, &common.all.list)?)?
+                it.unasked_pages = if common.is_found() { UNASKED_PAGES } else { 1 };
+                let (mut heads, unlisted) = (common.others(), unlisted(host, &common.all.list)?);
+                heads.retain(|it| self.is_lean || !unlisted.iter().any(|top| top.holds(&it.head.chain)));
+                Offering::of(host, parameters, heads, unlisted)?
             }
             _ => Offering::new(host, parameters)?,
         };
+        if offering.pages() <= self.lean.unasked_pages() {
+            self.unsent_lists = 0..offering.pages() as u8;
+        }
         let offering = self.offering.insert(offering);
-        // Every meeting with a partial device has this step, so it is worth saving the round trip.
-        let list =
-            (self.lean.is_comparing() && index.pages.0.len() == 1).then(|| offering.list(0)).transpose()?;
+        // The others go one by one, so that a revocation waits for one at most.
+        let list = self.unsent_lists.next().map(|page| offering.list(page)).transpose()?;
         Ok([HeadsMessage::Index(index)].into_iter().chain(list).map(Message::Heads).collect())
     }
 
@@ -124,12 +206,13 @@ impl Heads {
             self.began_at = Some(0);
             return self.make_index(host, parameters);
         }
-        let index = self.offer(host, parameters)?;
+        let index = if self.offering.is_none() { self.offer(host, parameters)? } else { Vec::new() };
         let offering = self.offering.as_mut().ok_or(Failure::OUT_OF_TURN)?;
         let reply = match (message, &mut self.fetching) {
             (HeadsMessage::Index(mut theirs), None) => {
                 theirs.vouches &= !matches!(&self.lean, Lean::Comparing(it) if it.is_unsound);
-                self.fetching = Some(Fetching::new(host, offering, theirs, self.lean.is_comparing())?);
+                self.fetching =
+                    Some(Fetching::new(host, offering, theirs, self.is_lean, self.lean.unasked_pages())?);
                 return Ok(index);
             }
             (HeadsMessage::Begin | HeadsMessage::Index(_), _) | (_, None) => {
@@ -154,12 +237,24 @@ impl Heads {
         parameters: &Parameters,
         message: LeanMessage,
     ) -> Result<Vec<Message>> {
+        let may_open = matches!(self.lean, Lean::Needless) && !self.have_begun();
+        match (&message, parameters.side) {
+            (LeanMessage::Wish, Side::Listener) if !self.is_lean && !self.is_wished => {
+                self.is_wished = true;
+                return Ok(Vec::new());
+            }
+            (LeanMessage::Open(_), Side::Dialer) if may_open => self.lean = Lean::Unheard(None),
+            _ => {}
+        }
         let Lean::Comparing(it) = &mut self.lean else {
             return Ok(Vec::from_iter(self.lean.hear_first(host, parameters, message)?.map(Message::Lean)));
         };
         let reply = match (message, parameters.side, &mut it.common) {
-            (LeanMessage::Estimate(theirs), Side::Dialer, None) if self.offering.is_none() => {
-                Some(it.common.insert(Common::new(host, parameters)?).answer_estimate(&theirs)?)
+            (LeanMessage::Estimate(theirs), Side::Dialer, None)
+                if self.offering.is_none() && it.estimate.is_none() =>
+            {
+                it.estimate = Some(theirs);
+                self.sketch(host, parameters, true)?
             }
             (LeanMessage::More, Side::Dialer, Some(common)) => Some(common.answer_more()?),
             (LeanMessage::Common { only_yours, fingerprint }, Side::Dialer, Some(common)) => {
@@ -190,7 +285,8 @@ impl Heads {
         let (Some(offering), Some(fetching)) = (&mut self.offering, &mut self.fetching) else {
             return Vec::new();
         };
-        let mut lean = if let Lean::Comparing(it) = &mut self.lean { Some(it) } else { None };
+        let mut lean =
+            if let (Lean::Comparing(it), true) = (&mut self.lean, self.is_lean) { Some(it) } else { None };
         // A partial peer stops waiting on that word, so no head may be left that could have to be sent again.
         let may_finish = !(lean.is_some() && offering.is_serving && outbox.has_unsettled_heads());
         let mut due = Vec::from_iter(may_finish.then(|| offering.finish_serving(outbox)).flatten());
@@ -212,7 +308,7 @@ impl Heads {
 
     /// A peer that compares all heads is sure to send one, so nothing has to find that out.
     pub fn awaits_index(&self) -> bool {
-        self.have_begun() && self.fetching.is_none() && !self.lean.is_comparing()
+        self.have_begun() && self.fetching.is_none() && matches!(self.lean, Lean::Needless | Lean::Unheard(_))
     }
 
     /// Whether heads or their lists are on their way in either direction. A further message is then sure to follow.

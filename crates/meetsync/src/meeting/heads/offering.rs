@@ -98,6 +98,10 @@ impl Offering {
         Ok(HeadsMessage::Listed(page, entries.collect()))
     }
 
+    pub fn pages(&self) -> usize {
+        self.pages.len()
+    }
+
     /// The rosters to send.
     pub fn serve(&mut self, view: &View, page: u8, wanted: &[Wanted]) -> Result<Vec<Head>> {
         let (range, mut rosters) = (self.advance(page, PageState::Listed, PageState::Served)?, Vec::new());

@@ -16,6 +16,8 @@ pub const LEAN_NUMBER: u8 = 77;
 /// A page's number is one byte, and so is a head's place in its page.
 pub const MAX_PAGES: usize = 256;
 pub const MAX_PAGE_HEADS: usize = 256;
+/// After `Common`, an index of so many pages is followed by their lists. They hold about all that a sketch can find.
+pub const UNASKED_PAGES: usize = 6;
 
 /// A page with a later turn lies beyond its subtree's even share of a list of 32,768 heads.
 pub const LAST_TURN_WITHIN_SHARE: u8 = 14;
@@ -37,10 +39,10 @@ pub enum HeadsMessage {
     Sent(u16),
 }
 
-/// What a meeting with a partial device says besides.
+/// What a comparison by a sketch says besides.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LeanMessage {
-    /// From the leader, ahead of its questions.
+    /// From the leader. With a partial device it goes ahead of its questions.
     Open(Option<Summary>),
     /// The follower answers with one of these two, ahead of its other answers.
     Same {
@@ -57,8 +59,10 @@ pub enum LeanMessage {
         only_yours: List<ShortId>,
         fingerprint: [u8; 16],
     },
-    /// The sender asks for nothing more, and waits for no head.
+    /// The sender asks for nothing more, and waits for no head. Two whole devices do not say it.
     Done,
+    /// From a whole follower, once: it cannot answer about all teams yet, and would like the leader to say `Open`.
+    Wish,
 }
 
 /// Of all that the sender's index would say.

@@ -27,7 +27,7 @@ pub use leader::CutSearches;
 use leader::Leader;
 
 use super::heads::Heads;
-use super::limits::{BACKLOG_BYTES, MAX_PARTS, USUAL_PARTS};
+use super::limits::{BACKLOG_BYTES, LEAST_CARRIED_PART, MAX_PARTS, QUICK_ANSWER, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
@@ -89,6 +89,8 @@ pub enum Action {
     LeaveOutFull(Subtree),
     /// Stop leaving out the subtrees that had too many late facts. No span may be open.
     TakeUpChanged,
+    /// So much differs that the meeting may be cut, so a device that cannot answer about all teams needs heads.
+    ConsiderHeads,
     /// Ask for the revocations of the keys that are trusted in this subtree.
     Probe(Subtree),
 }
@@ -169,7 +171,7 @@ impl Reconciler {
 
     /// Whether news need not wait for any facts to cross. Beside such a backlog, the link idles while heads are listed.
     pub fn is_news_due_at_once(&self, host: &Host) -> bool {
-        matches!(self, Self::Leader(it) if it.is_backlog_spread(host) && !it.is_searching_for_revocations())
+        matches!(self, Self::Leader(it) if (it.is_backlog_spread(host) || it.holds_back_found) && !it.is_searching_for_revocations())
     }
 
     pub fn are_heads_due(
@@ -180,6 +182,11 @@ impl Reconciler {
         moved_bytes: u64,
     ) -> bool {
         matches!(self, Self::Leader(leader) if leader.are_heads_due(host, heads, progress, moved_bytes))
+    }
+
+    /// Whether too much differs for a sketch of the heads.
+    pub fn is_backlog_large(&self) -> bool {
+        matches!(self, Self::Leader(leader) if leader.is_backlog_large())
     }
 
     /// Whether the leader keeps history back for the heads.
@@ -240,6 +247,16 @@ impl ExchangeContext<'_> {
     /// Whether either side is partial, even if it has not said yet what it keeps.
     fn is_limited(&self) -> bool {
         self.progress.is_limited() || self.parameters.is_peer_partial
+    }
+
+    /// How many items this link surely carries in a short meeting. Ask at the time of the first answers: no fact has crossed
+    /// then, so only that time says how slow the link is.
+    fn surely_carried(&self) -> u64 {
+        let taken = self.host.now.saturating_sub(self.parameters.link_up_at);
+        // The follower answers after one round trip, and the leader hears it after one and a half.
+        let heard_at = if self.parameters.side == Side::Dialer { taken * 3 / 2 } else { taken };
+        let part = heard_at.div_duration_f64(QUICK_ANSWER).powi(2) as u64;
+        self.caps().heads_from / part.clamp(1, LEAST_CARRIED_PART)
     }
 
     fn vouches_for(&self, view: &View) -> bool {

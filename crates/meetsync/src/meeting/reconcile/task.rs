@@ -80,6 +80,11 @@ impl Task {
         self.step == Step::Rest && self.tier() > Tier::Members && (self.size.is_large || !self.is_small())
     }
 
+    /// Whether it is the first question about all subkeys and rosters.
+    pub fn is_first_beyond_members(&self) -> bool {
+        self.level == 0 && self.tier() > Tier::Members
+    }
+
     pub fn must_divide(&self) -> bool {
         self.failures >= Self::FAILURES_TO_DIVIDE
     }

@@ -1,6 +1,7 @@
 //! Promise 5: no wrong roster is in force.
 
 mod edits;
+mod first_meeting;
 mod heads;
 mod latest_removals;
 mod lean_devices;

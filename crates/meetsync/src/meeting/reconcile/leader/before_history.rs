@@ -5,8 +5,9 @@ use crate::meeting::heads::Heads;
 use crate::meeting::limits::{BYTES_PER_ITEM, HISTORY_PART};
 use crate::meeting::message::Step;
 use crate::meeting::progress::MeetingProgress;
-use crate::meeting::reconcile::ExchangeContext;
+use crate::meeting::reconcile::open::SpanState;
 use crate::meeting::reconcile::task::{SpanSize, Task};
+use crate::meeting::reconcile::{Action, ExchangeContext};
 use crate::meeting::{Host, Result};
 use crate::store::address::{self, Span, Tier};
 
@@ -22,6 +23,9 @@ pub(super) struct Backlog {
     differing: u64,
     largest_part: u64,
     has_asked_behind_begin: bool,
+    /// How many items this link surely carries in a short meeting, and whether more subkeys and rosters differ.
+    pub surely_carried: u64,
+    may_be_cut: bool,
 }
 
 impl Leader {
@@ -39,6 +43,8 @@ impl Leader {
                 live.push((span, size.difference));
             }
         }
+        let all = live.iter().map(|(_, difference)| *difference).fold(0, u64::saturating_add);
+        self.actions.extend(self.backlog.note_first(task, all));
         self.backlog.note(context, task, live);
         Ok(())
     }
@@ -46,9 +52,13 @@ impl Leader {
     /// Heads count only between witnesses.
     fn needs_heads(&self, host: &Host, heads: &Heads) -> bool {
         heads.may_begin()
-            && self.backlog.is_large
+            && (self.backlog.is_large || (self.backlog.may_be_cut && heads.are_wished()))
             && self.own_teams.has_peer_vouched
             && host.ledger.store().is_confirmed()
+    }
+
+    pub fn is_backlog_large(&self) -> bool {
+        self.backlog.is_large
     }
 
     /// Whether the backlog is large even without its largest subtree. One thief's flood cannot bring that about.
@@ -73,6 +83,12 @@ impl Leader {
                 || progress.is_complete()
                 || (is_next && !self.is_searching_for_revocations());
         }
+        if !self.backlog.is_large {
+            // Heads also answer for the own teams, which have been asked about first.
+            return self.needs_heads(host, heads)
+                && progress.has_settled_members()
+                && !(progress.is_complete() || self.has_finished);
+        }
         let (is_spread, has_waited) =
             (self.is_backlog_spread(host), moved_bytes >= host.caps().ahead_of_heads_bytes);
         let is_next = || is_spread && progress.has_settled_members() && self.own_teams.is_settled(progress);
@@ -83,7 +99,7 @@ impl Leader {
     /// unless it is of an earlier release and has none. So history can wait for one or the other.
     pub(super) fn ask_behind_begin(&mut self, context: &ExchangeContext) -> Result<()> {
         if context.heads.awaits_index()
-            && !self.lookahead.is_lopsided
+            && (!self.lookahead.is_lopsided || context.heads.are_sketched_by_wish())
             && self.has_place()
             && !std::mem::replace(&mut self.backlog.has_asked_behind_begin, true)
         {
@@ -95,17 +111,50 @@ impl Leader {
         Ok(())
     }
 
+    /// Decides whether the difference that one sketch has found beyond the members waits for the heads. Each step of their
+    /// comparison would wait behind a full window of it. News and the own teams cross meanwhile.
+    pub(super) fn hold_back_found(&mut self, context: &ExchangeContext) {
+        let (heads, crossed) = (context.heads, context.bytes_on_link());
+        let is_found = self
+            .open
+            .values()
+            .any(|open| open.task.is_first_beyond_members() && matches!(open.state, SpanState::Found(..)));
+        let is_by_wish =
+            if heads.have_begun() { heads.are_sketched_by_wish() } else { !self.backlog.is_large };
+        self.holds_back_found =
+            is_found && is_by_wish && (self.are_heads_next(context) || heads.have_priority(crossed));
+        if self.holds_back_found {
+            self.own_teams.split_from(&address::beyond_members());
+        }
+    }
+
+    /// Whether heads are sure to move next, unless a message that is on its way shows otherwise.
+    fn are_heads_next(&self, context: &ExchangeContext) -> bool {
+        let (heads, crossed) = (context.heads, context.bytes_on_link());
+        if heads.have_begun() {
+            let is_behind_begin = !self.backlog.has_asked_behind_begin && heads.are_sketched_by_wish()
+                || self.open.values().any(|open| open.task.span == empty_span());
+            return heads.awaits_index() && is_behind_begin;
+        }
+        let may_wait = match self.backlog.is_large {
+            true => !self.open.is_empty(),
+            false => {
+                crossed < context.caps().ahead_of_heads_bytes / LEAN_WAIT_PART
+                    && self.open.values().any(|open| open.task.tier() <= Tier::Members)
+            }
+        };
+        if may_wait || (!self.open.is_empty() && heads.are_owed()) {
+            self.needs_heads(context.host, heads)
+        } else {
+            self.are_heads_due(context.host, heads, context.progress, crossed)
+        }
+    }
+
     /// Whether further history waits, for heads or for the members that go before them. It never waits for a subtree that
     /// may be a flood, nor unless a message is sure to follow.
     pub(super) fn has_history_had_its_share(&mut self, context: &ExchangeContext) -> bool {
         let (heads, crossed) = (context.heads, context.bytes_on_link());
-        let are_heads_next = match heads.have_begun() {
-            false if self.open.is_empty() => {
-                self.are_heads_due(context.host, heads, context.progress, crossed)
-            }
-            false => self.needs_heads(context.host, heads),
-            true => heads.awaits_index() && self.open.values().any(|open| open.task.span == empty_span()),
-        };
+        let are_heads_next = self.are_heads_next(context);
         if self.do_members_hold_up_stream(context) {
             return true;
         }
@@ -120,6 +169,13 @@ impl Leader {
 }
 
 impl Backlog {
+    /// Takes how many items differ in all of `task`.
+    pub(super) fn note_first(&mut self, task: &Task, differing: u64) -> Option<Action> {
+        let may_be_cut = task.is_first_beyond_members() && differing > self.surely_carried;
+        self.may_be_cut |= may_be_cut;
+        may_be_cut.then_some(Action::ConsiderHeads)
+    }
+
     /// Takes how many items differ in each of the `parts` of `task`.
     pub(super) fn note<'a>(
         &mut self,

@@ -64,6 +64,8 @@ pub struct Leader {
     /// What its questions about history were expected to move while heads or members had the link, and what had crossed
     /// when that began.
     pub history_beside_heads: Option<(u64, u64)>,
+    /// A difference that has been found waits for the heads.
+    pub holds_back_found: bool,
     /// What it will ask about once the stream has been there.
     behind_stream: Spans,
     items_at_first: u64,
@@ -97,6 +99,7 @@ impl Leader {
             has_backlog: false,
             backlog: Default::default(),
             history_beside_heads: None,
+            holds_back_found: false,
             behind_stream: Spans::default(),
             items_at_first: 0,
             has_finished: false,
@@ -136,6 +139,9 @@ impl Leader {
 
     pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
         let is_first_answer = !std::mem::replace(&mut self.has_had_answer, true);
+        if is_first_answer {
+            self.backlog.surely_carried = context.surely_carried();
+        }
         self.own_teams.has_peer_vouched |= matches!(
             message,
             Message::Contents(Contents { vouches: true, .. }) | Message::Parts { vouches: true, .. }
@@ -240,12 +246,16 @@ impl Leader {
         // A new slice would also delay agreement on a whole tier that is being asked about again, and many
         // answers depend on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
+        self.hold_back_found(context);
         // Marks go first. A large fact that left just before them would use up its author's turn.
         for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
             let ahead = self.bytes_ahead();
             let open = self.open.get_mut(&id).expect("no span closes in this loop");
             if let SpanState::Found(difference, _) = &open.state
-                && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
+                && (!(is_searching
+                    || is_rechecking
+                    || (self.holds_back_found && open.task.is_first_beyond_members()))
+                    || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
                 let is_backlog = difference.len() as u64 > context.caps().own_teams_first_from;
                 self.has_backlog |= is_backlog;
@@ -324,7 +334,13 @@ impl Leader {
 
     fn go_on(&mut self, context: &ExchangeContext, id: SpanId, next: AfterAnswer) -> Result<()> {
         match next {
-            AfterAnswer::Move => {}
+            AfterAnswer::Move => {
+                if let Some(OpenSpan { task, state: SpanState::Found(difference, _), .. }) =
+                    self.open.get(&id)
+                {
+                    self.actions.extend(self.backlog.note_first(task, difference.len() as u64));
+                }
+            }
             AfterAnswer::AwaitCells if self.cells_to_come[usize::from(id)] > 0 => {}
             AfterAnswer::AwaitCells => self.say(Message::More(id)),
             AfterAnswer::End(end) => self.close(context, id, end)?,

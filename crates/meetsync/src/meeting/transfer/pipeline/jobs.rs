@@ -2,7 +2,7 @@
 
 use parking_lot::MutexGuard;
 
-use super::{Job, Pipeline, State};
+use super::{Job, Listing, Pipeline, State};
 use crate::fact::Fact;
 use crate::meeting::opening::eager;
 use crate::meeting::transfer::reader::BatchPlan;
@@ -41,7 +41,9 @@ impl Pipeline {
         let unread: usize = state.unread.iter().map(|message| 2 * message.len()).sum();
         // The job that is unpacking takes the first of them.
         let batches = unread.div_ceil(batch_bytes).saturating_sub(state.is_unpacking.into());
-        state.running + usize::from(!state.pushed.queued.is_empty()) + batches + state.runs.planned.len()
+        let is_listing = matches!(state.listing, Listing::Wanted | Listing::Running);
+        let single_jobs = usize::from(!state.pushed.queued.is_empty()) + usize::from(is_listing);
+        state.running + single_jobs + batches + state.runs.planned.len()
     }
 
     pub fn needs_worker(&self) -> bool {
@@ -75,12 +77,29 @@ impl Pipeline {
             });
             (may_begin, state.is_alone) = (!is_contended && state.has_workers, is_alone);
         }
+        if self.read_heads(&mut state, host) {
+            drop(state);
+            on_result();
+        }
     }
 
     /// Does one job of this kind, if there is one.
     pub(crate) fn work_on(&self, host: &Host, job: Job) -> bool {
         let mut state = self.state.lock();
         state.can_do(job).then(|| self.run(&mut state, host, job, Pace::Worker)).is_some()
+            || (job == Job::Check && self.read_heads(&mut state, host))
+    }
+
+    /// Returns whether that was wanted. It does not count as running, or a commit would wait for it.
+    fn read_heads(&self, state: &mut MutexGuard<State>, host: &Host) -> bool {
+        if state.listing != Listing::Wanted {
+            return false;
+        }
+        state.listing = Listing::Running;
+        // After a failure the meeting reads them itself, and so finds out.
+        _ = MutexGuard::unlocked(state, || host.ledger.trust()?.all_heads(&host.pause()));
+        state.listing = Listing::Done;
+        true
     }
 
     pub(super) fn call_worker(&self, state: &State) {

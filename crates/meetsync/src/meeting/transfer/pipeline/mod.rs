@@ -5,7 +5,7 @@
 //! after another, checked side by side, and committed together: whatever is checked while one commit runs goes into
 //! the next. Revocations that the peer has pushed unasked are committed ahead of them all.
 //!
-//! The same workers pack the runs of this side's stream.
+//! The same workers pack the runs of this side's stream, and list its heads.
 //!
 //! It starts no thread. If the session has no workers, the meeting does the jobs itself, as soon as it has queued them.
 
@@ -37,7 +37,7 @@ pub struct Pipeline {
 pub enum Job {
     CommitPushed,
     Commit,
-    /// Checks a batch, or else packs a run. Any number of those go on side by side.
+    /// Checks a batch, or else packs a run or lists the heads. Any number of those go on side by side.
     Check,
     Unpack,
 }
@@ -80,6 +80,17 @@ struct State {
     revoked: Vec<Key>,
     committed: Vec<Committed>,
     runs: Runs,
+    listing: Listing,
+}
+
+/// The reading of this side's heads into the device's cache. No other job waits for it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Listing {
+    #[default]
+    Unwanted,
+    Wanted,
+    Running,
+    Done,
 }
 
 /// The runs of a stream, by their numbers. One that is being packed is in neither list.
@@ -137,6 +148,18 @@ impl Pipeline {
         let run = runs.packed.remove(&runs.next_taken);
         runs.next_taken += u64::from(run.is_some());
         run.transpose()
+    }
+
+    /// Has a worker list the heads, once. Returns whether that is over, or the meeting has to do it itself.
+    pub(in crate::meeting) fn list_heads(&self, host: &Host) -> bool {
+        let mut is_over = true;
+        self.queue(host, |state| {
+            if state.has_workers && state.listing == Listing::Unwanted {
+                state.listing = Listing::Wanted;
+            }
+            is_over = !state.has_workers || state.listing == Listing::Done;
+        });
+        is_over
     }
 
     /// Queues revocations that were not asked for, and are not acknowledged.
@@ -301,7 +324,8 @@ impl State {
 
     /// A commit is left to the workers that are busy, which know best whether it should wait.
     fn needs_worker(&self) -> bool {
-        Job::ALL.into_iter().any(|job| self.can_do(job) && (job != Job::Commit || self.running == 0))
+        self.listing == Listing::Wanted
+            || Job::ALL.into_iter().any(|job| self.can_do(job) && (job != Job::Commit || self.running == 0))
     }
 
     fn next_job(&self, may_begin: bool, commit_bytes: usize) -> Option<Job> {
