@@ -255,7 +255,7 @@ impl ExchangeContext<'_> {
         let taken = self.host.now.saturating_sub(self.parameters.link_up_at);
         // The follower answers after one round trip, and the leader hears it after one and a half.
         let heard_at = if self.parameters.side == Side::Dialer { taken * 3 / 2 } else { taken };
-        let part = heard_at.div_duration_f64(QUICK_ANSWER).powi(2) as u64;
+        let part = heard_at.div_duration_f64(QUICK_ANSWER).powi(2).round() as u64;
         self.caps().heads_from / part.clamp(1, LEAST_CARRIED_PART)
     }
 

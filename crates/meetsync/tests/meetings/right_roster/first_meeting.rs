@@ -96,6 +96,18 @@ fn a_first_meeting_that_is_cut_leaves_both_sides_answering_for_all_teams() {
 }
 
 #[test]
+fn so_does_one_on_the_standard_link_if_far_more_differs() {
+    let scene = Scene::new();
+    let news = [(); 2].map(|()| scene.news(TEAMS)).concat();
+    both_ways(|order| {
+        let [behind, ahead] = [0, 1].map(|team| scene.device(team, true));
+        give(&ahead, &news);
+        scene.meet(order([&behind, &ahead]), Speed::STANDARD, 2000).assert_both(Outcome::Cut);
+        assert_eq!(scene.answered(&behind, TEAMS), TEAMS);
+    });
+}
+
+#[test]
 fn on_a_poor_link_it_answers_for_the_teams_whose_heads_are_the_same() {
     let scene = Scene::new();
     let news = scene.news(40);
