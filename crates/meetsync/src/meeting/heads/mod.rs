@@ -91,9 +91,10 @@ impl Heads {
         matches!(self.lean, Lean::Needless | Lean::Comparing(_))
     }
 
-    /// Whether the peer has said nothing of comparing all heads. One that does says so ahead of its questions and answers.
+    /// Whether either side is partial, and the peer has said nothing of comparing all heads. One that does
+    /// says so ahead of its questions and answers.
     pub fn is_peer_silent(&self) -> bool {
-        matches!(self.lean, Lean::Unheard(_))
+        self.is_lean && matches!(self.lean, Lean::Unheard(_))
     }
 
     /// Whether the meeting has to wait for heads.
