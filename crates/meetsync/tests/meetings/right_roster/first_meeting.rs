@@ -6,7 +6,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Job;
 use meetsync::{Caps, Device, Outcome, Session, Settings};
 use meetsync_testkit::link::{Meeting, both_ways, meet, sessions};
-use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
@@ -165,19 +165,12 @@ fn devices_that_can_answer_compare_no_heads_for_half_of_the_period() {
 fn nor_do_those_that_have_agreed_on_all_but_a_thiefs_subtree() {
     let scene = Scene::new();
     let thief = &scene.teams[TEAMS - 1][1];
-    let junk = Vec::from_iter((0..3000).map(|_| scene.net.enroll(thief, Role::Subkey).enrollment()));
-    let [with, without] = [true, false].map(|compares_heads| {
-        let [dialer, listener] = [0, 1].map(|team| scene.device(team, compares_heads));
-        give(&dialer, &junk);
-        scene.meet([&dialer, &listener], WEAK, 3000).assert_both(Outcome::Partial);
-        // Heads would bring these ahead of the subkeys.
-        let news = scene.news(250);
-        give(&dialer, &news);
-        scene.meet([&dialer, &listener], WEAK, 3000);
-        let rosters = Vec::from_iter(news.into_iter().step_by(4));
-        count_held(&listener, &rosters) == rosters.len()
-    });
-    assert_eq!([with, without], [false; 2]);
+    let junk = Vec::from_iter((0..1500).map(|_| scene.net.enroll(thief, Role::Subkey).enrollment()));
+    let before = |[dialer, listener]: [&Device; 2]| {
+        give(dialer, &junk);
+        scene.meet([dialer, listener], Speed::STANDARD, 700).assert_both(Outcome::Partial);
+    };
+    assert!(!scene.gains_bytes(&scene.news(250), before));
 }
 
 #[test]
