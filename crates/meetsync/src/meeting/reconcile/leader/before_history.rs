@@ -1,5 +1,7 @@
 //! Decides when heads are compared, and makes history wait for them.
 
+use itertools::Itertools;
+
 use super::Leader;
 use crate::meeting::heads::Heads;
 use crate::meeting::limits::{BYTES_PER_ITEM, HISTORY_PART};
@@ -43,8 +45,11 @@ impl Leader {
                 live.push((span, size.difference));
             }
         }
-        let all = live.iter().map(|(_, difference)| *difference).fold(0, u64::saturating_add);
-        self.actions.extend(self.backlog.note_first(task, all));
+        // The largest part of each tier may be a flood, and the search soon agrees on the others.
+        let beside_largest = live
+            .chunk_by(|a, b| Tier::of(&a.0.start) == Tier::of(&b.0.start))
+            .flat_map(|tier| tier.iter().map(|(_, difference)| *difference).sorted().rev().skip(1));
+        self.actions.extend(self.backlog.note_first(task, beside_largest.fold(0, u64::saturating_add)));
         self.backlog.note(context, task, live);
         Ok(())
     }
@@ -169,7 +174,7 @@ impl Leader {
 }
 
 impl Backlog {
-    /// Takes how many items differ in all of `task`.
+    /// Takes how many items differ in all of `task`, floods aside.
     pub(super) fn note_first(&mut self, task: &Task, differing: u64) -> Option<Action> {
         let may_be_cut = task.is_first_beyond_members() && differing > self.surely_carried;
         self.may_be_cut |= may_be_cut;
