@@ -10,9 +10,19 @@ Virtual time, so a walk of the heads and a commit take none. There are 2,500 tea
 
 | link | facts that differ | before | after | facts that crossed: before; after |
 | --- | --- | --- | --- | --- |
-TABLE
+| standard | 1,000 | 100% | 100%, without heads | 1,000; 1,000 |
+| standard | 2,700 | 0.1% | 100% | 2,365 and 2,276; 1,387 and 1,869 |
+| weak | 350 | 100% | 100% | 350; 350 |
+| weak | 600 | 0.1% | 100% | 499 and 547; 390 and 380 |
+| weak | 1,000 | 0.1% | 100% | 471 and 526; 366 and 364 |
+| weak | 2,000 | 0.1% | 98.3% | 605 and 562; 405 and 384 |
+| weak | 2,700 | 0.1% | 90.5% and 68.7% | 623 and 545; 387 and 334 |
+| poor | 100 | 0% and 100% | 100% | 100; 41 and 24 |
+| poor | 200 | 0% | 98.6% | 89; 16 |
+| poor | 350 | 0% | 0.1% | 65 and 69; 16 |
+| poor | 600 | 0.1% | 0.1% | 93 and 68; 0 |
 
-The device that is ahead answered for all teams in every row in which the other answered for most.
+After the change, the device that is ahead answered for all teams wherever the other answered for most.
 
 **It costs** nothing between two devices that can answer, and nothing below the link's threshold. Otherwise each side walks its heads, and the link carries about 100 bytes more for each head that differs, and idles for two to three round trips. So a first meeting of 350 facts on the weak link ends after 2.8 s in place of 2.1.
 
@@ -23,6 +33,7 @@ The device that is ahead answered for all teams in every row in which the other 
 | One rule for whole and partial devices | A partial device gets other scopes' rosters in no other way, so it needs heads in every meeting. For whole ones that would cost each meeting a sketch and a walk | One comparison, with two reasons to begin it. Above 4,096 facts the sketch would be too small, so the pages still come at once |
 | From how many facts on | 256 would cost a quarter of the first meetings on the standard link, which end in time anyway. Nothing has shown the link's rate by then, but the lab's three links carry about 2,300, 500 and 80 facts in 3 s, and answer after about 0.09, 0.2 and 0.55 s | The square of that time. A slow link with short round trips is taken for a fast one, and gets no heads |
 | Who counts as able to answer | With only complete agreements, a flood that keeps every meeting partial would have the whole fleet compare heads in every meeting | Any agreement that leaves out 16 subtrees or teams at most, for half of the period |
+| A small flood | It makes much differ, but the search soon agrees on everything else | The largest part of each tier does not count. Its gain was not measured |
 | The backlog meanwhile | The comparison has five steps, and each would wait behind a window of 11 KB: 0.35 s on the weak link | The leader holds it back. Removals then cross only because [they are named first](../../docs/protocol.md#news-beside-a-backlog): without that, three of them missed a meeting of 2 s on the poor link |
 | The lists | Asked for one page at a time, they take a round trip each | Up to six pages follow the index, one in each write, so a revocation waits for one at most. Partial devices have this too |
 | The walk | It took the meeting's own thread for 0.2 s, in which no revocation was passed on | A worker does it, also for partial devices, and both sides walk at once. The pages of a large backlog are still listed on the meeting's thread |
