@@ -916,5 +916,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
 | [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
+| [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | open (wrong yes) |
 
 <!-- to here -->

@@ -44,7 +44,7 @@ Each part was taken out in turn (the spares, their sync, packing only against fl
 A full disk and a power loss at each write of the repair of a lost file cost nothing more, and that is now a test.
 
 Broken and mended, with no check of the mend by anyone else: the repair took spares from any index file. With one from before a wipe, and two bits spoilt in each enrollment of a team, it wrote false cards over the true ones and destroyed 50 rosters that it could have read.
-It now uses no tables whose fingerprint is not the manifest's, nor those of a manifest that fits neither the head nor the log (`an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card`). A manifest and all its tables from a diverged copy of the same store still pass.
+It now uses no tables whose fingerprint is not the manifest's, nor those of a manifest that fits neither the head nor the log (`an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_signer_summary`). A manifest and all its tables from a diverged copy of the same store still pass.
 
 The loss of the index together with a sector was an expected failure, and is [mended](#card-files).
 
@@ -68,11 +68,11 @@ Replaced tests: `snapshots.rs::no_flipped_bit_in_a_snapshot_from_outside_…` ta
 A repair leaves the records that it cannot read where they are. Those whose own checksum is right are **remnants**. Whenever more enrollments have come since the repair, maintenance tries them in place of the lost cards, and the fact's checksum shows which fit (`store/log/remnants.rs`).
 A subkey needs one try for each enrollment. A roster needs one for each choice among them, and those of its own team go first. What is found is verified, since a thief may have planted it. A fact that was cut off, or over an allowance, did not come back until [bug 320](bug-320-remnants-over-an-allowance.md) was fixed.
 
-`nor_does_the_loss_of_every_copy_of_a_card` passes unchanged. Beside it, the enrollments come back one at a time, rosters list only some of the lost keys, and the power is lost at each step. All were seen to fail when no remnants were looked for.
+`nor_does_the_loss_of_every_copy_of_a_signer_summary` passes unchanged. Beside it, the enrollments come back one at a time, rosters list only some of the lost keys, and the power is lost at each step. All were seen to fail when no remnants were looked for.
 
 It costs no space. A search takes a second or two, or about seven with a thief's long rosters, and is made again for each new enrollment, up to 256.
 
-That search read 4 MB of remnants, knew 256 enrollments and made a million tries, which was enough for a sector but not for a file. The fix of [bug 207](bug-207-a-thief-uses-up-the-search.md) has replaced it by hints in each record, and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` passes.
+That search read 4 MB of remnants, knew 256 enrollments and made a million tries, which was enough for a sector but not for a file. The fix of [bug 207](bug-207-a-thief-uses-up-the-search.md) has replaced it by hints in each record, and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_signer_summaries` passes.
 
 An independent check read the search for remnants and reran its tests. It found no fault beyond those limits, but staged no attack of its own.
 

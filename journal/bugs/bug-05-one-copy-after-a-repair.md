@@ -15,7 +15,7 @@ The rosters went on referring to the card of the damaged record. The enrollment 
 ## Fix
 
 One flipped bit is now [corrected](bug-06-one-flipped-bit.md), so both copies are back. After wider damage, the repair writes a lost card back from [its spare](bug-04-collateral-damage.md).
-And it gives a spare in the new index to every card that has outlived its own record and is still referred to (`spare_stranded_cards` in `store/repair.rs`).
+And it gives a spare in the new index to every card that has outlived its own record and is still referred to (`spare_stranded_summaries` in `store/repair.rs`).
 
 ## Test
 

@@ -14,7 +14,7 @@ Orphans are stored by a way of their own, which did not use the spare.
 
 ## Fix
 
-They wait there like a revocation that was passed over with its enrollment (`note_declined_orphans`), on the account of the key's subtree, or else the signer's. No yes rests on the key meanwhile.
+They wait there like a revocation that was passed over with its enrollment (`note_declined_unattached`), on the account of the key's subtree, or else the signer's. No yes rests on the key meanwhile.
 
 ## Test
 

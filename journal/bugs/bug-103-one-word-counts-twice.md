@@ -36,10 +36,10 @@ An independent check read these: [see below](#the-independent-check-of-a-b-and-d
 | test | why | now |
 | --- | --- | --- |
 | the recorder's `get_confirmed` | One snapshot had to bring a whole fleet back, which is story a | If a round of meetings after a snapshot helps nobody, it does as the refusal advises, and declares that device current. The numbers of snapshots, and what is demanded of meetings before each, are the same |
-| `checker/judge`: `must_be_confirmed_at`, `may_lack_second_word` | Any provisioned device was a second word about its signer | It need not be |
+| `checker/judge`: `must_be_confirmed_at`, `may_lack_independent_witness` | Any provisioned device was a second word about its signer | It need not be |
 | `stories.py` | It took the refusal's advice only if all witnesses lay below the doubted key | Also if the others only repeat that key, and refuse about it themselves |
 | the recorder's kit | It leaves out the seal, so that its devices are a fleet that has been running | It leaves out `sources` too |
-| the simulator's `may_lack_second_word` | It knew only the witnesses' chains | For a device that started from a snapshot, also the keys that each repeated in their last meeting |
+| the simulator's `may_lack_independent_witness` | It knew only the witnesses' chains | For a device that started from a snapshot, also the keys that each repeated in their last meeting |
 
 ## What it cost
 
@@ -71,5 +71,5 @@ All at `cdeb40f1`, with real processes.
 
 **The replaced tests** were read, and no fault was planted.
 
-- The kit, `stories.py` and the simulator's `may_lack_second_word` excuse no more than the rule does.
+- The kit, `stories.py` and the simulator's `may_lack_independent_witness` excuse no more than the rule does.
 - **The recorder and the judge are less strict than the rule.** The recorder declares a provisioned device current even if its second copy was whole, and notes no event, so the judge checks only the decision to provision. The judge's `sources` also holds for such a device, and after the declaration. So they would not notice if a snapshot alone made no second word of a device with a whole second copy. `WholeSecondCopy` in `test_one_word.py` now demands that. Both apply only after the provisioning at a run's end. A later check read the recorder again, and agrees: it declares a device current only after a round of meetings that helped nobody, and only one that it has just provisioned.

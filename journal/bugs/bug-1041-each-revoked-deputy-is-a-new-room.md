@@ -18,4 +18,4 @@ Such a revocation also needs a place in the room that every other unpaid orphan 
 
 ## Test
 
-`a_thief_that_revokes_its_own_deputies_plants_no_more_than_its_room_for_orphans`.
+`a_thief_that_revokes_its_own_deputies_plants_no_more_than_its_room_for_unattached_revocations`.

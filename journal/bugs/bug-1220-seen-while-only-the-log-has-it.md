@@ -27,4 +27,4 @@ The home is written before the commit is made visible. The same load then forgot
 If the home has no room for all of the commit's revocations either, the second copy was still written only after they were visible. That took a flood, a busy or failing copy, a crash within that wait, and harm to the log.
 
 They are now appended to the copy before they are visible, whatever its state, if its lock is free. If it is busy or fails, the home gets their names first. Names alone would have been simpler, but a provisioning would then fill the home with them.
-The copy may so get a revocation twice, until it is next written anew. The test is `revocations_with_no_room_at_home_are_not_seen_before_they_are_in_the_second_folder`.
+The copy may so get a revocation twice, until it is next written anew. The test is `revocations_with_no_room_in_wal_are_not_seen_before_they_are_in_the_second_folder`.

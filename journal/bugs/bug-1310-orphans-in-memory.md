@@ -36,5 +36,5 @@ The export was the same again. So the peak is now within its limit at this size,
 No entry may just be dropped: two devices compare a digest of them all, and the rooms count them. A bound needs the list in the index, by group, with the offer read from there.
 Making the offer only once at a time would lower the peak, but a meeting would then wait for maintenance.
 
-`test_idle_memory_with_80000_orphans` now passes, unchanged but for its mark. The marked test of what is left is `idle_memory_does_not_grow_with_the_orphans`, which counts allocations: 81 bytes for each.
+`test_idle_memory_with_80000_orphans` now passes, unchanged but for its mark. The marked test of what is left is `idle_memory_does_not_grow_with_the_unattached_revocations`, which counts allocations: 81 bytes for each.
 Dropping the list while idle was weighed. Every meeting that needs it would then wait for it, which is [bug 299](bug-299-a-meeting-waits-while-orphans-are-listed.md).

@@ -83,7 +83,7 @@ The judges now count a key in `Found` as offered. They were read, and are as str
 
 ## Further meetings name others
 
-An offer that is not whole now also names 256 of the orphans that it leaves out, from a place that the salt picks (`OrphanOffer::drawn`). The peer takes those of whose keys it has an enrollment. So none of those stays behind for good. With 9,000 in one group it takes about 20 meetings, and a thief's flood makes that more.
+An offer that is not whole now also names 256 of the orphans that it leaves out, from a place that the salt picks (`UnattachedOffer::drawn`). The peer takes those of whose keys it has an enrollment. So none of those stays behind for good. With 9,000 in one group it takes about 20 meetings, and a thief's flood makes that more.
 
 It costs 2.5 KB in such a round, and no refusal. The test is `further_meetings_bring_one_behind_…`. It does nothing for a key that the peer has never heard of, as in bugs 13, 481, 3100 and 3101: those are held to a room.
 

@@ -20,7 +20,7 @@ Within one sponsor's share they are drawn by the meeting's salt, so further call
 
 ## Test
 
-`also_if_a_thiefs_orphans_have_come_since`, `however_many_revocations_have_come_since` (which was expected to fail, and is unchanged), `a_thief_that_enrolls_and_revokes_more_…` and `further_calls_name_other_keys_…` in `thieves/revocations_cross/cut_off.rs`.
+`also_if_a_thiefs_unattached_revocations_have_come_since`, `however_many_revocations_have_come_since` (which was expected to fail, and is unchanged), `a_thief_that_enrolls_and_revokes_more_…` and `further_calls_name_other_keys_…` in `thieves/revocations_cross/cut_off.rs`.
 
 ## What it cost
 

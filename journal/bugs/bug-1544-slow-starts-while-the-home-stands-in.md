@@ -14,7 +14,7 @@ The index has only the start of an enrolled key, so it cannot tell that a name s
 
 Those names also take room. About 3.7 MB are left, where a stolen coordinator can make 4.6, and at 30 million facts none would be. The alarm then comes sooner.
 
-Test of the part that is fixed: `a_later_start_does_not_read_again_what_the_home_stands_in_for`. The marked one, `nor_of_the_store_while_more_names_stand_in_for_that`, counts the reads.
+Test of the part that is fixed: `a_later_start_does_not_read_again_what_the_wal_stands_in_for`. The marked one, `nor_of_the_store_while_more_names_stand_in_for_that`, counts the reads.
 
 ## A second look
 

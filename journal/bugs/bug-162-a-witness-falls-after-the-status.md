@@ -55,7 +55,7 @@ On a machine with two to four times as much work as cores. Each mend was put in 
 | `test_endings.py`, with that build | 10 | none |
 | `test_real_run.py` with a debug build of `54f717a4`, which has bug 211's fix | 120 | none |
 
-The changes to the judges, each with its independent check in its file: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_orphans` (bug 163).
+The changes to the judges, each with its independent check in its file: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_unattached_revocations` (bug 163).
 
 **One more false alarm may be left, by reading only.** Beside a full subtree, a device catches up after the first round of orphans. If the link goes in the second round or in the survey, the report says `cut`, and the judge lets no cut meeting catch its caller up.
 No run showed that, and the same check found [bug 100](bug-100-caught-up-before-the-orphans.md), so it was not loosened.

@@ -9,7 +9,7 @@ A device has no second folder. One sync of its home fails, and the power is cut 
 Facts that it alone has do not spread meanwhile. No small cap is needed. It breaks line 10 of the promises, but no judge saw a wrong yes or the loss of an acknowledged fact.
 
 ## Cause
-A failed sync may drop what was written. `HomeFile::save_once` then writes the label and syncs again, but does not write the records again. If the error has passed, that makes a label durable which counts records that are not.
+A failed sync may drop what was written. `WalFile::save_once` then writes the label and syncs again, but does not write the records again. If the error has passed, that makes a label durable which counts records that are not.
 Prints showed this in all seven: a failed sync of the only file, and then a start that finds one or two records too few.
 
 ## What was tried
@@ -19,4 +19,4 @@ All seven pass without that write of the label, but that brings back bug 1031, a
 The records are written again before the label, and the one sync covers both. The alarm still follows if that fails too, or is cut short, and only the label lands.
 
 ## Test
-`one_failed_sync_and_a_power_cut_raise_no_alarm`. `an_only_home_loses_records_to_a_failed_sync` has lost its mark.
+`one_failed_sync_and_a_power_cut_raise_no_alarm`. `an_only_wal_loses_records_to_a_failed_sync` has lost its mark.

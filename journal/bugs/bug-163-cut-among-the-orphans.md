@@ -18,7 +18,7 @@ The API's page and row D23 of the frozen promises shorten the rule to "a complet
 
 ## Fix
 
-`may_be_cut_among_orphans` in `checker/judge/visits.py`.
+`may_be_cut_among_unattached_revocations` in `checker/judge/visits.py`.
 
 ## Test
 

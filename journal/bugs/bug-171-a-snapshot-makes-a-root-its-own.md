@@ -27,7 +27,7 @@ An independent check read both. The first now demands a refusal as well as the y
 | test | why | now |
 | --- | --- | --- |
 | `other_root.rs`: `and_so_does_a_snapshot_by_the_new_root` | It did what the victim does, and demanded the yes | It demands the refusal, and the yes and the new credentials after `declare_current` |
-| the simulator's `may_lack_second_word` | Any root of its live chains was exempt | Not one that signed its snapshot, unless it is opened with that root |
+| the simulator's `may_lack_independent_witness` | Any root of its live chains was exempt | Not one that signed its snapshot, unless it is opened with that root |
 
 ## What it cost
 

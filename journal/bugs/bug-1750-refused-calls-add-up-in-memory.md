@@ -14,14 +14,14 @@ Nine real processes of `e4c17e1a` show it, with 3 million facts. Eight hold the 
 
 A refuser stays at 8 MiB, and the caller is back at about 10 after 3 s. Each call also takes it about 0.3 s of processor time, and the refuser 0.2.
 
-The cause is read from the code, with no profile of the heap. To name its revocations fairly, a refused carrier sorts every mark of the store by sponsor (`drawn_marks`), anew in each call.
+The cause is read from the code, with no profile of the heap. To name its revocations fairly, a refused carrier sorts every mark of the store by sponsor (`drawn_markers`), anew in each call.
 It yields its turn meanwhile, so the calls build their lists side by side, and `Handing::memory_bytes` does not count them. Only `max_meetings` bounds how many there are.
 
 It matters for an honest device whose admin was revoked: a phone may kill it while it hands its revocations over. Building one list at a time should end it. That was not tried.
 
 ## The fix
 
-`draw_marks` passes over the marks in the order of the tree, and holds at each level only the 8,192 that can still be drawn. By arithmetic that is under 1 MB for each level, whatever the store's size. The draw itself is as before.
+`draw_markers` passes over the marks in the order of the tree, and holds at each level only the 8,192 that can still be drawn. By arithmetic that is under 1 MB for each level, whatever the store's size. The draw itself is as before.
 `a_flood_is_not_held_and_leaves_its_neighbour_a_turn` tests that bound. The list is not counted against the meetings' memory.
 
 `a_refused_call_does_not_hold_every_mark` counts all that both sides allocate in one such call, beside 20,000 sponsors. It allows 3 MiB, and with the old draw put back it saw 7.9 MB. So the cost was by sponsor, about 330 bytes each, which for 40,000 is most of the 16 MiB.

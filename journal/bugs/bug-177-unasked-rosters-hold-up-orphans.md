@@ -18,7 +18,7 @@ They are queued only once the orphans have crossed (`Exchange::send_facts`).
 
 ## Test
 
-`a_thiefs_unasked_rosters_hold_up_no_orphan` in `no_room/held_back.rs`. Without the fix the orphan takes 54 round trips in place of 11. On the real daemons it now crosses in the first meeting.
+`a_thiefs_unasked_rosters_hold_up_no_unattached_revocation` in `no_room/held_back.rs`. Without the fix the orphan takes 54 round trips in place of 11. On the real daemons it now crosses in the first meeting.
 
 ## What it cost
 

@@ -15,7 +15,7 @@ By then the holder had named its [orphans](bug-13-revocations-left-behind.md), w
 
 ## Fix
 
-The leader begins a second round too if all is agreed, the fingerprints of the revoked keys still differ, and it has learnt of a revocation outside the first round since that began (`OrphanSwap::poll`). It does not call the meeting complete until it has looked at that.
+The leader begins a second round too if all is agreed, the fingerprints of the revoked keys still differ, and it has learnt of a revocation outside the first round since that began (`UnattachedSwap::poll`). It does not call the meeting complete until it has looked at that.
 
 ## Test
 
@@ -36,7 +36,7 @@ The follower could take the meeting for complete if the link went just between t
 That case was staged: the first sponsor falls, the holder hears of a second sponsor, and the taker of that one's fall, at every choice of three flights (`so_does_one_in_which_a_second_sponsor_falls`). Complete meetings left the revocation behind in two ways, and the test fails without either fix.
 
 - The holder's answer to the taker's enrollment stood in for the new enrollment too. The taker dropped the answer, and the holder had no orphan to offer. An enrollment that the peer has not sent now always goes (`meeting/late.rs`).
-- The taker dropped the revocation after the holder's last offer. Once orphans have been named, it now takes such a revocation as an orphan, in the same rooms (`Inbox::take_late_orphans`). The simulator's `CutOffTaken` allows that.
+- The taker dropped the revocation after the holder's last offer. Once orphans have been named, it now takes such a revocation as an orphan, in the same rooms (`Inbox::take_late_unattached`). The simulator's `CutOffTaken` allows that.
 
 **A wrong turn.** The first fix called a meeting cut if a sponsor fell during the second round. It cut 6 staged meetings that had lacked nothing, and missed the first way. A side cannot tell which falls its peer had heard of when that made its offer.
 

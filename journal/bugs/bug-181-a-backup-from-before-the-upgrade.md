@@ -37,7 +37,7 @@ With a real `d65c0dc`, three ways to restore gave a yes before the fix and a ref
 
 ## Tests whose set-up was changed
 
-The recorder's `disk.copy` and the `conversion` drill copied stores that have no seal, so that they would pass for originals. They now set new times too. `RestoredAdminWithNoSeals` dates its manifest ahead, so that still nothing shows the copy. No assertion has changed. An independent check read them and found them as strict: the seals must now show each restore alone. So the recorder never meets the new sign.
+The recorder's `disk.copy` and the `conversion` drill copied stores that have no seal, so that they would pass for originals. They now set new times too. `RestoredAdminWithNoStamps` dates its manifest ahead, so that still nothing shows the copy. No assertion has changed. An independent check read them and found them as strict: the seals must now show each restore alone. So the recorder never meets the new sign.
 
 ## What it cost
 

@@ -27,7 +27,7 @@ A new revocation of a trusted key no longer counts against the 256 KiB that a st
 On real daemons whose every `fsync` was held for 25 ms, `cut-off-carrier` gave 43 yeses before, and none in three runs after. The call then takes 10 s, since each final revocation is a commit.
 
 ### Tests that were replaced
-`limits::last_words` demanded that the 33rd valid revocation be dropped. It now demands that of the 225th, and `forged_last_words` that nothing is read after 32 forged ones.
+`limits::final_revocations` demanded that the 33rd valid revocation be dropped. It now demands that of the 225th, and `forged_final_revocations` that nothing is read after 32 forged ones.
 
 ## What it cost
 A refused device sends up to 224 revocations at each call where it sent 32. A call by a carrier of 230 sent 55 KB, since it cannot tell which the peer has.

@@ -10,4 +10,4 @@ A file that would do so now allocates an eighth of its room, which holds one tea
 
 **Cost.** If another program fills such a disk within ten seconds, the home has 1.25 MiB in place of 10. Revocations beyond that are not acknowledged, and a restart forgets them and their names. Maintenance looks every ten seconds meanwhile. With under 20 MB free, an upgrade still ends in the reserve.
 
-The test is `a_new_home_does_not_bring_the_disk_into_its_reserve`.
+The test is `a_new_wal_does_not_bring_the_disk_into_its_reserve`.

@@ -32,7 +32,7 @@ So each remnant is rebuilt by itself, usually in one try, and the limits of 256 
 
 ## Test
 
-In `library/store/faults/only_copies.rs`, both `a_thief_cannot_use_up_the_search_…` and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` pass unchanged. They were expected failures.
+In `library/store/faults/only_copies.rs`, both `a_thief_cannot_use_up_the_search_…` and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_signer_summaries` pass unchanged. They were expected failures.
 Beside them are 5 MB of remnants in short runs, a second repair, a member whose own sponsor stays lost, rosters with no cards, and a compaction. Each fails if no remnants are looked for, and those for the member and the compaction also fail without just their own rule. So does `a_record_with_a_false_hint_…` in `library/store/packing.rs`.
 2,100 fresh seeds with wide damage passed.
 

@@ -23,11 +23,11 @@ The device has every live fact, and has had the first round. It can lack the rev
 
 ## Cause
 
-`OrphanSwap::has_had_round` is true from the moment that a second round begins. That was meant for a meeting that leaves full subtrees out. Since bug 178's fix a meeting that agrees on every span can have a second round too.
+`UnattachedSwap::has_had_round` is true from the moment that a second round begins. That was meant for a meeting that leaves full subtrees out. Since bug 178's fix a meeting that agrees on every span can have a second round too.
 
 ## Fix
 
-The first try **failed**: `is_exhaustive` was made false while every span is agreed and the exchange `owes_orphans`. The test still failed, and 6 of 45 cuts caught the device up, against 7 without it.
+The first try **failed**: `is_exhaustive` was made false while every span is agreed and the exchange `owes_unattached`. The test still failed, and 6 of 45 cuts caught the device up, against 7 without it.
 The rest of the cause was [bug 217](bug-217-cut-between-two-rounds.md): the follower caught up between the two rounds, before it had heard of the second. With that fixed too, a device in a meeting that agrees on every span catches up only when the last round has ended.
 
 ## Test

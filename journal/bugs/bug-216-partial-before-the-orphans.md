@@ -11,7 +11,7 @@ On real daemons, one side held 450 new enrollments of one team, and an orphan of
 
 ## Cause
 
-The orphans cross once the leader has stopped asking, and `Exchange::owes_orphans` owed none before that.
+The orphans cross once the leader has stopped asking, and `Exchange::owes_unattached` owed none before that.
 
 ## Fix
 

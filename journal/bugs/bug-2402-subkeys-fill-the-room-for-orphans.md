@@ -13,6 +13,6 @@ A phone imported a whole bundle with 8,480 revoked subkeys of another region. A 
 Separate lanes alone were the first idea. A thief could have emptied either again and again, by revoking its signers or enrolling them anew. So a lane takes nothing while the main one is full, and its overflow below the root counts in the main one.
 To let `import` pass those revocations over would have widened limit H.
 
-**Test.** `revoked_subkeys_of_another_region_leave_room_for_its_orphans`.
+**Test.** `revoked_subkeys_of_another_region_leave_room_for_its_unattached_revocations`.
 
 **Cost.** A stolen admin of another scope can give a partial device up to three times its share of orphans. Counting the room takes three more lookups for each signer.

@@ -12,4 +12,4 @@ With 16 orphans among 40,000 facts, a new phone still refused with `not_caught_u
 
 **What is left.** It is still not briefed, so it needs that sponsor again after each restart and once in each period. A finished meeting ends that, and so does upgrading the sponsor. To count other witnesses without the sponsor's orphans brings bug 2051 back. A new device that leads could spend the first usual round early, but none would be left for what changes during the last one. One that follows can begin no round.
 
-The marked test is `a_new_device_swaps_orphans_early_with_a_sponsor_of_release_0_2_0`. It is a unit test of the leader's side, and runs no program of that release.
+The marked test is `a_new_device_swaps_unattached_revocations_early_with_a_sponsor_of_release_0_2_0`. It is a unit test of the leader's side, and runs no program of that release.

@@ -12,6 +12,6 @@ A stolen coordinator of another region made 5,000 orphans. A new phone then need
 
 To hold the other facts back would not have been enough: by arithmetic, 4,096 orphans alone fill five such meetings. To leave some out brings bug 2051 back.
 
-**Tests.** `a_distant_thiefs_orphans_do_not_delay_its_briefing` and `until_its_sponsors_orphans_have_crossed_it_answers_on_no_other_word`. The phone of the find now answers after one meeting, whichever side dials.
+**Tests.** `a_distant_thiefs_unattached_revocations_do_not_delay_its_briefing` and `until_its_sponsors_unattached_revocations_have_crossed_it_answers_on_no_other_word`. The phone of the find now answers after one meeting, whichever side dials.
 
 **Cost.** None. Until the orphans have crossed, a restart or a period's end still needs a key above it.

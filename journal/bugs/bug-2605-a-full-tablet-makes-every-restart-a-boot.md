@@ -6,7 +6,7 @@ Status: open (stall). If a stolen tablet anywhere has filled its allowance, no m
 
 A new or booted device has had a second word on every key. But a stolen tablet of another region has filled its allowance, so no meeting is complete. After each restart the device then refuses about its first witness as `unconfirmed`, and `never_restored` keeps no agreement. Revoking the tablet ends it.
 
-`note_second_word` (`device/meet/catching_up.rs`) marks the seals only after a complete agreement.
+`note_independent_witness` (`device/meet/catching_up.rs`) marks the seals only after a complete agreement.
 
 To take an exhaustive agreement instead would let a thief call its own subtree full, and so end the wait with no word on the keys there. Those subtrees would have to stay suspects in the seal, which is a change of its format.
 

@@ -18,7 +18,7 @@ Each signer is looked up once for a lot of names. Once it has no room left, a na
 
 ## Test
 
-`naming_orphans_takes_few_reads` in the simulator's `seeds.rs` was expected to fail. With this fix alone its trace was the same, byte for byte, up to the meeting that had failed, and the seed passed.
+`naming_unattached_revocations_takes_few_reads` in the simulator's `seeds.rs` was expected to fail. With this fix alone its trace was the same, byte for byte, up to the meeting that had failed, and the seed passed.
 
 ## What is left
 

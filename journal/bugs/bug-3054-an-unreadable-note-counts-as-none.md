@@ -14,4 +14,4 @@ Three smaller cases have no test of their own. A second copy whose times cannot 
 
 The notes of the scrub, the release, the remnants and the note at rest are safe to lose: work is repeated, or a meeting is needed.
 
-The test is `nor_is_one_that_has_no_seal_and_cannot_read_its_sources`.
+The test is `nor_is_one_that_has_no_stamp_and_cannot_read_its_sources`.

@@ -20,7 +20,7 @@ Final revocations that wait together share a commit, or the carrier would give u
 
 ## Test
 
-`the_time_that_a_slow_disk_takes_…` in `thieves/revocations_cross/cut_off_behind.rs` fails without the fix. `only_a_new_revocation_buys_…` beside it, and `limits::forged_last_words`, hold the bounds.
+`the_time_that_a_slow_disk_takes_…` in `thieves/revocations_cross/cut_off_behind.rs` fails without the fix. `only_a_new_revocation_buys_…` beside it, and `limits::forged_final_revocations`, hold the bounds.
 The daemons now store all 200, and all 700, in one call.
 
 ## What it cost

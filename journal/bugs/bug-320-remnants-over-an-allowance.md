@@ -19,7 +19,7 @@ It is taken as the operator's: verified and judged, but stored as excess if it d
 
 ## Test
 
-`nor_if_their_subtree_is_over_its_allowance` and `nor_if_they_are_cut_off` in `library/store/faults/only_copies.rs` were seen to fail without the fix. `a_remnant_with_a_false_signature_is_not_taken` guards against a fault of the fix.
+`nor_if_their_subtree_is_over_its_allowance` and `nor_if_they_are_cut_off` in `library/store/faults/only_copies.rs` were seen to fail without the fix. `an_undecodable_record_with_a_false_signature_is_not_taken` guards against a fault of the fix.
 With the real daemon, all 400 came back.
 
 ## What it cost

@@ -15,7 +15,7 @@ The start rewrote the log, which drops its gaps as a compaction does (`store/con
 
 ## Fix
 
-The rewriting is left to a later start while a remnant can be taken back, or while one lacks an enrollment and the device has not caught up (`Store::has_remnants_to_keep`). A forged or unauthorised one does not count as one that can be taken back.
+The rewriting is left to a later start while a remnant can be taken back, or while one lacks an enrollment and the device has not caught up (`Store::has_undecodable_to_keep`). A forged or unauthorised one does not count as one that can be taken back.
 
 ## Test
 

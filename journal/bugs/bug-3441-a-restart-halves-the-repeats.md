@@ -10,6 +10,6 @@ A station with eight new revocations and twelve orphans restarted. A depot misse
 
 **Fix.** Each list counts its own places.
 
-**Test.** `after_a_restart_orphans_cost_the_latest_revocations_no_repeats`.
+**Test.** `after_a_restart_unattached_revocations_cost_the_latest_revocations_no_repeats`.
 
 **Cost.** Up to 132 more repeats after a start.

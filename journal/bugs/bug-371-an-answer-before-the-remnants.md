@@ -15,7 +15,7 @@ Only maintenance [rebuilt remnants](bug-207-a-thief-uses-up-the-search.md), as i
 
 ## Fix
 
-Once the device has caught up, the first answer or `status` finishes the search (`Ledger::settle_remnants`), and fails if that fails. The search's note says when that is done, so no later start waits again.
+Once the device has caught up, the first answer or `status` finishes the search (`Ledger::settle_undecodable`), and fails if that fails. The search's note says when that is done, so no later start waits again.
 
 ## Test
 
@@ -45,7 +45,7 @@ A lost member that comes back only as a subkey has no card, and asks for no pass
 
 ## What is left
 
-Until all its enrollments are back a roster is lost like any other. An older one is in force, and can give `allowed` for a member that the lost one removed. `no_older_roster_allows_a_member_while_a_remnant_waits` in `left_remnants.rs` is expected to fail.
+Until all its enrollments are back a roster is lost like any other. An older one is in force, and can give `allowed` for a member that the lost one removed. `no_older_roster_allows_a_member_while_an_undecodable_record_waits` in `left_remnants.rs` is expected to fail.
 
 The rule that suggests itself is to refuse about a team while a remnant of a later roster of it waits. It was not built, since it is not sound:
 
@@ -73,7 +73,7 @@ All the attempts above looked at the damaged log, where a thief's bytes can lie.
 
 The wait ends when the roster is back or its signer is revoked. It stops nothing once a later version is in force, and the device numbers its own next roster above the lost one. That signing needs `--even-if-stale`, so that its admin learns of the loss and does not edit the older list unawares.
 
-**Tests:** `no_older_roster_allows_a_member_while_a_remnant_waits` is unmarked, and `library/store/faults/lost_rosters.rs` is new. `the_first_answer_after_the_enrollment_has_the_roster` asserted the wrong yes on its way, and now asserts the refusal.
+**Tests:** `no_older_roster_allows_a_member_while_an_undecodable_record_waits` is unmarked, and `library/store/faults/lost_rosters.rs` is new. `the_first_answer_after_the_enrollment_has_the_roster` asserted the wrong yes on its way, and now asserts the refusal.
 The simulator's and the history checker's judges allow `fact_awaited` after damage, if the device lacks a roster of that signer.
 
 **Cost:** one flush after each signed roster, in maintenance. A repair that loses records scans the index's rosters once for each 8 MB of log with a loss. A first witness that has the rosters costs no refusal.

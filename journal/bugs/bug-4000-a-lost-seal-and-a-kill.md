@@ -11,7 +11,7 @@ At first no fix was built. To keep the old seal would let a backup that lacks a 
 For a while the judge took such a start for a boot. That was undone by [an independent check](../checks/check-of-the-homes-label.md): the old judge was right, since promise 10 lets no kill need an operator. The change only let these seeds pass, under another bug's name. Any earlier failed write of any file satisfied it, and it held for the rest of the run.
 So about one seed in 500 to 1,000 with those options fails with "needs an operator, and has not lost every copy".
 
-The marked test is `a_kill_after_a_failed_write_of_the_seal_counts_as_no_boot`.
+The marked test is `a_kill_after_a_failed_write_of_the_stamp_counts_as_no_boot`.
 Seed 66 with `--at-home` failed the same way, until the fix of bug 4051 changed its story. It is judged with the other 299 again.
 
 Four later seeds were traced by looking at the seal before each start. In 7000426 with `--resuming`, and 7004441 and 7100855 with `--at-home`, it was hollow. In 7003823 with `--at-home` it was missing: the disk was full, and a kill came between the removal of the old seal and the renaming of the new one. A second try right after any failed write would cure only the two seeds in which exactly one write fails, so it was not built.

@@ -16,7 +16,7 @@ A driver who lacked 8,000 enrollments needed two or three meetings of 3 s to rev
 
 **Cost.** A fourth form of the optional message `News`. Up to 260 bytes and 32 lookups each way, once in a meeting with a backlog, also with a thief. No refusal.
 
-**Left.** An orphan with 32 later ones behind it still waits, whether those are a thief's, a fallen team's or a wiped carrier's. So do all towards release 0.2.0. Naming every one would cost a wiped carrier megabytes in each meeting. `so_do_more_orphans_than_are_named` is marked.
+**Left.** An orphan with 32 later ones behind it still waits, whether those are a thief's, a fallen team's or a wiped carrier's. So do all towards release 0.2.0. Naming every one would cost a wiped carrier megabytes in each meeting. `so_do_more_unattached_revocations_than_are_named` is marked.
 
 ## The rest
 

@@ -10,7 +10,7 @@ A wiped depot offers every revoked subkey as an orphan, and so does any device a
 
 **Fix.** The list of orphans keeps those signers. No later fact changes where an earlier orphan counts, so an entry holds for all that came before it was made. A new orphan's signer, and an unknown one, are looked up as before.
 
-**Test.** `the_reads_for_an_orphan_do_not_grow_with_the_signers_of_those_before_it`. Without the fix each of 200 took 91 reads, and each of 1,600 took 292.
+**Test.** `the_reads_for_an_unattached_revocation_do_not_grow_with_the_signers_of_those_before_it`. Without the fix each of 200 took 91 reads, and each of 1,600 took 292.
 
 **Cost.** By arithmetic about 350 bytes for each signer, until memory is released.
 

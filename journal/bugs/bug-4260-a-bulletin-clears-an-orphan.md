@@ -10,7 +10,7 @@ A bulletin listed only marks, and a revocation with no live enrollment has none.
 
 Test: `a_bulletin_lists_a_revoked_key_whose_live_enrollment_only_others_hold`. A bulletin grows by up to 1 KB.
 
-**Open at first** beyond those 256. Listing all would let any thief swell every bulletin to 16 KB, and still end at limit D. The marked test is `also_among_more_orphans_than_it_lists`.
+**Open at first** beyond those 256. Listing all would let any thief swell every bulletin to 16 KB, and still end at limit D. The marked test is `also_among_more_unattached_revocations_than_it_lists`.
 
 **The attempt.** [This patch](bug-4260-all-orphans.patch) lists further orphans in all the room that the marks leave, and the marked test then finds no key cleared.
 But a stolen admin who had enrolled and revoked 4,000 devices made another region's bulletin 16,173 bytes long, even after her own revocation. Every whole device stores each bulletin, outside her allowance, which breaks promises 7 and 11. So it was undone.
@@ -20,7 +20,7 @@ Listing the revocation's signer instead does not help: the key's live enrollment
 
 The room that the marks and the vouchers leave now lists the orphans that a trusted admin has signed, if she is the bulletin's signer or lies above or below it. They are shared down the tree. A revoked thief gets no place, and a live one swells only the bulletins that she could swell by revoking her own devices. A device's revocations are left out, since nearly all are of subkeys, and a partial coordinator holds thousands of those.
 
-`also_among_more_orphans_than_it_lists` has lost its mark. `neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin` guards against the failure of the first attempt.
+`also_among_more_unattached_revocations_than_it_lists` has lost its mark. `neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin` guards against the failure of the first attempt.
 
 ## What is forced
 

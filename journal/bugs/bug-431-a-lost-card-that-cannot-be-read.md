@@ -23,7 +23,7 @@ After its first pass the search reads only [the places where remnants are left](
 
 ## Test
 
-`a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read` in `library/store/faults/only_copies.rs` was an expected failure, and passes unchanged. In `a_lost_card_that_cannot_be_read_stops_no_compaction_…` in `left_remnants.rs`, the enrollment stays away.
+`a_compaction_ends_the_wait_for_a_lost_signer_summary_that_cannot_be_read` in `library/store/faults/only_copies.rs` was an expected failure, and passes unchanged. In `a_lost_card_that_cannot_be_read_stops_no_compaction_…` in `left_remnants.rs`, the enrollment stays away.
 The real daemon's case was staged again: an error without the fix, and with it the right answer and a compaction.
 
 ## What it cost

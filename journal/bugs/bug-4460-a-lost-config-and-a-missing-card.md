@@ -8,4 +8,4 @@ A depot lost its store and `config.toml`, while the folder of its second copy wa
 
 The last place counted even if the copy had gone from it. It now counts only while it has the copy, or cannot be read. Otherwise the start is a move, which waits for the former folder.
 
-Tests: `CardElsewhere` in `test_mistaken_config.py`. It costs the refusal that there was before.
+Tests: `SummaryElsewhere` in `test_mistaken_config.py`. It costs the refusal that there was before.

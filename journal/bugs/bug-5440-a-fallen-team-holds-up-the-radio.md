@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent check of the fix of bug 5053, which bred it. Its test is `nor_does_a_fallen_team_hold_up_anothers_orphan`.
+**Found by** an independent check of the fix of bug 5053, which bred it. Its test is `nor_does_a_fallen_team_hold_up_anothers_unattached_revocation`.
 
 A coordinator revoked 20 tablets and their admin. Another admin below her revoked two tablets, and the station lacked the enrollment of one. That revocation reached a depot after 360 and 366 turns, which is an hour at the default pace. It took 7 before the fix, and 7 if the first admin was not revoked. Turns were worked out from the time.
 

@@ -56,8 +56,8 @@ A pass with 1,024 fallen slots, or after one with as many such keys, still goes 
 
 | test | what differs |
 | --- | --- |
-| `a_wait_for_the_orphans_takes_one_search_at_most` | Its mark is off |
+| `a_wait_for_the_unattached_revocations_takes_one_search_at_most` | Its mark is off |
 | `a_fall_calls_for_no_search_of_the_marks_elsewhere`, `a_key_is_listed_whose_last_live_slot_falls_before_it_is_marked` | New |
-| `the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile`, `so_does_the_work_that_a_meeting_does_in_pieces` | Their thief no longer caused any wait, which the first demands. Each fall is now of a key with 1,024 enrollments. They assert what they did |
+| `the_wait_for_the_unattached_revocations_ends_however_many_sponsors_fall_meanwhile`, `so_does_the_work_that_a_meeting_does_in_pieces` | Their thief no longer caused any wait, which the first demands. Each fall is now of a key with 1,024 enrollments. They assert what they did |
 
 That rest has the marked test `nor_does_a_large_fall`. A fix needs a search that takes a large fall's slots in pieces, which was not built.

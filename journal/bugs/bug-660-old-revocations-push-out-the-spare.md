@@ -14,7 +14,7 @@ Nobody cheats. All devices have long held 224 revocations. A carrier's disk decl
 
 ## Fix
 
-Any share of the 224 places would push out one kind or the other. So `handover` in `meeting/unreadable.rs` sends the first few of the spare, the stored ones, and then the rest of the spare beyond those places, in `LastWords`.
+Any share of the 224 places would push out one kind or the other. So `handover` in `meeting/unreadable.rs` sends the first few of the spare, the stored ones, and then the rest of the spare beyond those places, in `FinalRevocations`.
 
 ## Test
 

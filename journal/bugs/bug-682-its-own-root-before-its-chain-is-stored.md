@@ -18,4 +18,4 @@ It also goes by the chain in the credentials.
 
 ## Test
 
-`its_own_root_needs_no_second_word_while_the_disk_does_not_take_its_chain` in the simulator's `found/once_seeds.rs` fails without the fix.
+`its_own_root_needs_no_independent_witness_while_the_disk_does_not_take_its_chain` in the simulator's `found/once_seeds.rs` fails without the fix.

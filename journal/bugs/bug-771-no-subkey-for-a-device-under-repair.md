@@ -45,7 +45,7 @@ The fetching is back (`meeting/revocations_only/fetching.rs`), with no new messa
 
 So the marked test, which demanded all 600 whole, is replaced. The new one demands, of 600 and of 3,000, that none gets a yes after witnesses that have not heard, that other keys are answered, and that one meeting then brings them all. One meeting also tells a device of the single revocation that it lacks from behind 3,000 that it has.
 
-**What is left.** In one history the carrier's further revocations are of keys that the store trusts, and in the other they are a thief's junk. A device that cannot read its store sees the same bytes, and has no room for all. The marked test is `so_it_is_beyond_the_carriers_share_of_the_home`. A call fetches 256 at most, so more take several calls. A carrier of the last release serves none.
+**What is left.** In one history the carrier's further revocations are of keys that the store trusts, and in the other they are a thief's junk. A device that cannot read its store sees the same bytes, and has no room for all. The marked test is `so_it_is_beyond_the_carriers_share_of_the_wal`. A call fetches 256 at most, so more take several calls. A carrier of the last release serves none.
 
 On real daemons with 900 revocations (`test_fetched_in_repair.py`), the last release says yes for 420 keys after the repair, and this one for none. If either side runs the last release, the meetings end as before, and the 420 remain.
 
@@ -63,4 +63,4 @@ A peer that is not admitted may send only 256 KB, which was why the device asked
 
 `one_call_tells_it_of_1000` has lost its mark, and one call also tells of 3,000 and of 8,000.
 
-**What is left** are two bounds: the share (`so_it_is_beyond_the_carriers_share_of_the_home`), and the 8,192 names of one call (`one_call_tells_it_of_more_than_a_stranger_may_name`). With the usual caps the share holds tens of thousands of names, so the second bound is met first. Each call draws other keys beyond the latest 2,048. In one history the unnamed keys are revoked keys that the store trusts, and in the other the peer is a revoked thief who can name junk without end. The device reads the same bytes up to any bound. The figure itself is not forced: it is the protocol's bound for every peer that is not admitted, as in [bug 20](bug-20-a-cut-off-carrier.md). [An independent check](../checks/check-of-the-roster-names-and-accounts.md#the-limits) agrees with that argument.
+**What is left** are two bounds: the share (`so_it_is_beyond_the_carriers_share_of_the_wal`), and the 8,192 names of one call (`one_call_tells_it_of_more_than_a_stranger_may_name`). With the usual caps the share holds tens of thousands of names, so the second bound is met first. Each call draws other keys beyond the latest 2,048. In one history the unnamed keys are revoked keys that the store trusts, and in the other the peer is a revoked thief who can name junk without end. The device reads the same bytes up to any bound. The figure itself is not forced: it is the protocol's bound for every peer that is not admitted, as in [bug 20](bug-20-a-cut-off-carrier.md). [An independent check](../checks/check-of-the-roster-names-and-accounts.md#the-limits) agrees with that argument.

@@ -8,7 +8,7 @@ Status: fixed in the judge
 A repaired device passed on a revocation from its spare, and the judge said that it had never accepted it.
 
 ## Cause
-The judge was wrong. A peer had handed the device that revocation while its store was damaged, beyond the first 224, and so in `LastWords`. The judge noted only `Revocation` messages as handed over. It also noted whatever was new to the device, but this one had been stored before the damage.
+The judge was wrong. A peer had handed the device that revocation while its store was damaged, beyond the first 224, and so in `FinalRevocations`. The judge noted only `Revocation` messages as handed over. It also noted whatever was new to the device, but this one had been stored before the damage.
 
 ## Fix
 It notes both kinds of message, still only for a meeting that listens (`link/traffic.rs`). The library is unchanged.

@@ -14,7 +14,7 @@ Not traced. Those that were looked at are orphans, so a bound on those may let o
 None was tried.
 
 ## Test
-`the_last_orphans_have_crossed_when_the_sweeps_end` in the simulator's `open_seeds.rs`. It is marked by its seed, so any change of the library can flip it.
+`the_last_unattached_revocations_have_crossed_when_the_sweeps_end` in the simulator's `open_seeds.rs`. It is marked by its seed, so any change of the library can flip it.
 
 ## Traced
 On the sources of `867e3b94`. **It was the simulator's fault, and no orphan was late.** With more sweeps the seed ends after 22.

@@ -16,4 +16,4 @@ The one write has the label twice, so it spoils one at most. A file whose two di
 Two such kills in a row, each in the first write of a label, can still cost a catching up.
 
 ## Test
-`a_kill_that_tears_the_homes_label_costs_no_catching_up`
+`a_kill_that_tears_the_wals_label_costs_no_catching_up`

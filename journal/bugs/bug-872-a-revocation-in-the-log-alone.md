@@ -15,4 +15,4 @@ The commit has the revocations in hand. If the usual way has not copied them, th
 Names are left for a second disk that takes no write. To let the home take them beyond its room was rejected: a full second disk would then stop the home too.
 
 ## Test
-`a_revocation_that_has_no_room_in_the_home_reaches_the_second_disk` begins an outage at each read of the commit, and then wipes the store.
+`a_revocation_that_has_no_room_in_the_wal_reaches_the_second_disk` begins an outage at each read of the commit, and then wipes the store.

@@ -14,4 +14,4 @@ The label counts the records that must be found. A failed write of it was passed
 For a lone file that write must succeed, or the save fails. The revocation then needs the log, and otherwise is not acknowledged, and its key is doubted.
 
 ## Test
-`a_lone_home_acknowledges_nothing_that_its_label_does_not_count`
+`a_lone_wal_acknowledges_nothing_that_its_label_does_not_count`

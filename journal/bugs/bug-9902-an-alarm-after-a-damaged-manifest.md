@@ -4,7 +4,7 @@ Status: open (stop). **A needless alarm for lost revocations.** A device that ha
 
 **Found by** [an independent check](../checks/check-of-lean-and-the-stream.md#the-simulator), in seed 99100503 with `--behind`. It breaks promise 10. It also fails without the stream and without revocations that go ahead of a commit.
 
-In that seed the device had met nobody. Its manifest was cut short, it was killed, and it repaired its store. It was in alarm when its first meeting began. Its `home_bytes` was 12 and its `name_bytes` 1.
+In that seed the device had met nobody. Its manifest was cut short, it was killed, and it repaired its store. It was in alarm when its first meeting began. Its `wal_bytes` was 12 and its `name_bytes` 1.
 
 The two seeds have different causes, which traces of the places that raise the alarm have shown. Both need a device with no room for the names of revoked keys. By default that room is 6 MiB.
 

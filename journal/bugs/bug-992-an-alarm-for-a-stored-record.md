@@ -33,4 +33,4 @@ It bred [bug 4441](bug-4441-a-record-added-again-hides-a-loss.md). It also has a
 
 ## Test
 
-`harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record`. `no_stored_record_of_the_home_stands_in_for_one_that_the_log_lacks` guards against the small fix.
+`harm_to_both_files_of_the_wal_stops_no_answer_if_the_log_has_the_record`. `no_stored_record_of_the_wal_stands_in_for_one_that_the_log_lacks` guards against the small fix.

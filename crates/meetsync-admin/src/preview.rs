@@ -165,7 +165,7 @@ pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgre
             progress.to_take_over.extend(to_take_over);
         }
     }
-    progress.to_take_over.extend(device.taken_over_without_word(leaver)?);
+    progress.to_take_over.extend(device.taken_over_without_key_history(leaver)?);
     Ok(progress)
 }
 

@@ -43,7 +43,7 @@ enum Command {
         /// Divide `at`, `wait` and `stale_after_s` by this, but never a meeting's length or link
         #[arg(long, value_name = "N", default_value_t = 1.0)]
         speed: f64,
-        /// Begin as if every node had just booted, so that each waits for a second word
+        /// Begin as if every node had just booted, so that each waits for an independent witness
         // Off by default, since the scenarios describe a fleet that has been running. It shows what a boot costs,
         // such as 4 more refusals in `every-event`: use it when the rules for catching up change. See
         // journal/bugs/bug-17-coming-back.md.

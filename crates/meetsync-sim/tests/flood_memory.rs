@@ -33,12 +33,12 @@ fn a_refused_call_does_not_hold_every_mark() {
 
 #[test]
 #[should_panic(expected = "bytes for each orphan")] // Known issue: bug 1310.
-fn idle_memory_does_not_grow_with_the_orphans() {
-    let [few, many] = [5000, 8000].map(|orphans| {
-        let tablet = tablet_of_team_20(&Network::new(), orphans, 0);
+fn idle_memory_does_not_grow_with_the_unattached_revocations() {
+    let [few, many] = [5000, 8000].map(|unattached| {
+        let tablet = tablet_of_team_20(&Network::new(), unattached, 0);
         tablet.release_memory().unwrap();
         let list_them = || {
-            tablet.ledger().unenrolled_orphans().unwrap();
+            tablet.ledger().unenrolled_unattached().unwrap();
             tablet.release_memory().unwrap();
         };
         allocation_counter::measure(list_them).bytes_current

@@ -232,7 +232,7 @@ impl Network {
 
 pub fn settings() -> Settings {
     // Most tests make many devices, and some copy their disks again and again.
-    let caps = meetsync::Caps { home_bytes: 1 << 20, name_bytes: 256 << 10, ..Default::default() };
+    let caps = meetsync::Caps { wal_bytes: 1 << 20, name_bytes: 256 << 10, ..Default::default() };
     Settings { flush_after_facts: 200, verify_threads: 2, caps, ..Settings::default() }
 }
 

@@ -8,9 +8,9 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caps {
     /// How many of a revoked key's enrollments the commit marks. Maintenance marks the rest.
-    pub marks_per_commit: usize,
+    pub markers_per_commit: usize,
     /// The same for one step of maintenance, which blocks commits and so is kept to a few milliseconds.
-    pub marks_per_step: usize,
+    pub markers_per_step: usize,
     /// How many cut-off items one step of maintenance takes out of the sums.
     pub retired_per_step: usize,
     /// How many cut-off spans every sum subtracts until then. Further ones are queued, and meanwhile their
@@ -22,8 +22,8 @@ pub struct Caps {
     /// How many admins of one team an answer's basis lists one by one. With more, it lists the subtrees that
     /// it can do without.
     pub team_admins: usize,
-    /// The home's room for whole revocations, at most. Of further ones it keeps only the names.
-    pub home_bytes: usize,
+    /// The write-ahead log's room for whole revocations, at most. Of further ones it keeps only the names.
+    pub wal_bytes: usize,
     /// Its room for the names of those that do not fit. A region's allowance can enroll 4.6 MB of names.
     /// With more, the alarm is raised.
     pub name_bytes: usize,
@@ -46,7 +46,7 @@ pub struct Caps {
     /// With more, the least needed is dropped.
     pub agreements: usize,
     /// The memory for those beyond that number whose witnesses are partial. A partial store takes a sixteenth of it.
-    pub team_word_bytes: usize,
+    pub team_agreement_bytes: usize,
     /// The bytes of agreements in the note at rest, so that it takes one block. A killed app loses the others.
     pub note_bytes: usize,
 
@@ -180,7 +180,7 @@ pub struct Caps {
     /// How many keys one probe of a survey asks about. Further ones go in the next.
     pub survey_keys: usize,
     /// How many marks are read for an account or a sample. A crowd with more is awaited as a whole.
-    pub marks_read: usize,
+    pub markers_read: usize,
     /// How many revoked keys are named for one subtree, or awaited by name. With more, it is awaited as a whole.
     /// A carrier names no more in its account of the keys below it either, and sends digests for the rest.
     pub named_keys: usize,
@@ -195,19 +195,19 @@ pub struct Caps {
     /// and a loss of facts then opens the gap.
     pub named_rosters: usize,
 
-    // Orphans. One that has no room stays behind, which is limit D of the promises.
+    // Unattached revocations. One that has no room stays behind, which is limit D of the promises.
     /// The room for those of one signer. On a partial store, a root or a coordinator has half of her subtree's.
-    pub orphans_per_signer: usize,
+    pub unattached_per_signer: usize,
     /// The room for all. Each subtree has half of its sponsor's.
-    pub orphans_in_network: usize,
+    pub unattached_in_network: usize,
     /// The room, and the part of an offer, that signers who are not known share.
-    pub orphans_of_strangers: usize,
+    pub unattached_of_strangers: usize,
     /// How many of one group are offered first, or asked for in a meeting. Further ones go in pages.
-    pub orphans_per_group: usize,
+    pub unattached_per_group: usize,
     /// The same for all groups, which share it down the tree.
-    pub orphans_per_offer: usize,
+    pub unattached_per_offer: usize,
     /// How many such pages are offered. A group may have half, and otherwise offers only its most needed.
-    pub orphan_pages: usize,
+    pub unattached_pages: usize,
     /// How many of a revoked key's oldest keys, and how many others, can be revoked after it. Further revocations are quiet.
     pub keys_of_fallen: usize,
 
@@ -217,20 +217,20 @@ pub struct Caps {
     /// The largest Bloom filter that a sorted table stores for a keyspace. A larger keyspace gets a temporary one.
     pub stored_filter_bytes: usize,
     /// How many revocations a commit appends to the second copy, in one batch that a start may have to read. With more, it
-    /// writes the home.
+    /// writes the write-ahead log.
     pub copied_per_commit: usize,
 }
 
 impl Default for Caps {
     fn default() -> Self {
         Self {
-            marks_per_commit: 8,
-            marks_per_step: 64,
+            markers_per_commit: 8,
+            markers_per_step: 64,
             retired_per_step: 1024,
             retiring_spans: 256,
             further_enrollments: 16,
             team_admins: 256,
-            home_bytes: 4 << 20,
+            wal_bytes: 4 << 20,
             name_bytes: 6 << 20,
             known_full: 16,
             left_out: 60,
@@ -243,7 +243,7 @@ impl Default for Caps {
             kept_subtrees: 24,
             assumed_network_mb: 15_000,
             agreements: 64,
-            team_word_bytes: 16 << 20,
+            team_agreement_bytes: 16 << 20,
             note_bytes: 4000,
             kept_span_bytes: 32 << 10,
             status_records: 4096,
@@ -298,18 +298,18 @@ impl Default for Caps {
             streamed_spans: 2048,
             watched_subtrees: 32,
             survey_keys: 1024,
-            marks_read: 4096,
+            markers_read: 4096,
             named_keys: 256,
             sampled_admins: 256,
             awaited_facts: 64,
             unstored_rosters: 8192,
             named_rosters: 32_768,
-            orphans_per_signer: 256,
-            orphans_in_network: 32_768,
-            orphans_of_strangers: 1024,
-            orphans_per_group: 512,
-            orphans_per_offer: 4096,
-            orphan_pages: 256,
+            unattached_per_signer: 256,
+            unattached_in_network: 32_768,
+            unattached_of_strangers: 1024,
+            unattached_per_group: 512,
+            unattached_per_offer: 4096,
+            unattached_pages: 256,
             keys_of_fallen: 32,
             copy_check_bytes: 4 << 20,
             stored_filter_bytes: 192 << 10,

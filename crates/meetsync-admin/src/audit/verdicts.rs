@@ -11,7 +11,7 @@ use super::sorting::{Sorted, Sorter, field};
 use super::tables::{KeyRow, RosterRow, Says};
 use meetsync::Standing;
 use meetsync::fact::{Key, Role};
-use meetsync::store::address::mark_id;
+use meetsync::store::address::marker_id;
 use meetsync::store::sums::Totals;
 use meetsync::store::{Result, Scratch, View};
 
@@ -104,7 +104,7 @@ impl<'a> Verdicts<'a> {
             let (key, standing) = (known.key, known.standing());
             standings.extend(known.was_ever_a_device().then_some((key, standing)));
             if standing == Standing::Revoked {
-                known.live().for_each(|(role, chain)| marks.insert(&mark_id(&chains[chain], role, &key)));
+                known.live().for_each(|(role, chain)| marks.insert(&marker_id(&chains[chain], role, &key)));
                 return of_revoked.offer((key, standing));
             }
             of_others.offer((key, standing));

@@ -47,7 +47,7 @@ pub struct Tally {
     /// By the start of an enrollment's id, or of a root's key.
     places: HashMap<Name, u32>,
     /// By the position of the key's signer summary, which is how most records name their authors.
-    cards: HashMap<Position, u32>,
+    summaries: HashMap<Position, u32>,
 }
 
 /// Too long for a thief to match an honest one.
@@ -82,8 +82,8 @@ impl Tally {
         let (mut records, took_effect) = (view.records_from(start.unwrap_or(0)), view.took_effect()?);
         while let Some(skimmed) = records.skim()? {
             match skimmed {
-                Skimmed::Packed { card, date, len } => {
-                    self.count(self.cards.get(&card).copied(), date, len as u64, now)
+                Skimmed::Packed { summary, date, len } => {
+                    self.count(self.summaries.get(&summary).copied(), date, len as u64, now)
                 }
                 Skimmed::Whole(record) if took_effect(&record)? => self.add(&record, view, now)?,
                 Skimmed::Whole(_) => {}
@@ -125,7 +125,7 @@ impl Tally {
         let (fact, signer) = (&record.fact, self.signer_of(&record.fact, view)?);
         self.count(signer, fact.date(), record.end() - record.at, now);
         if let Some(new) = fact.as_enrollment().filter(|new| new.role != Role::Subkey && signer.is_some()) {
-            self.cards.extend(record.card_at().map(|card| (card, self.members.len() as u32)));
+            self.summaries.extend(record.summary_at().map(|summary| (summary, self.members.len() as u32)));
             self.add_member(name(&fact.id().0), new.key, signer, (new.role, &new.scope, fact.date()));
         }
         Ok(())

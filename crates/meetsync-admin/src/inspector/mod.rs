@@ -121,7 +121,7 @@ impl<'a> Inspector<'a> {
             Some(key) => view.revoking(&key)?.ok_or(CallerError::UnknownCursor)?.at,
             None => view.end(),
         };
-        let records = view.member_revocations(from, self.device.ledger().unenrolled_orphans()?)?;
+        let records = view.member_revocations(from, self.device.ledger().unenrolled_unattached()?)?;
         Ok(records.filter_map(|record| {
             record.map(|record| record.fact.revocation().cloned()).map_err(Error::from).transpose()
         }))

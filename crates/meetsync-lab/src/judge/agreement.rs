@@ -54,7 +54,7 @@ pub struct NodeView<'a> {
 impl CatchUp {
     pub fn after(self, met: &WitnessMeeting, device: NodeView) -> Self {
         if let Self::New { is_briefed } = self {
-            // It has forgotten nothing, so it needs no second word.
+            // It has forgotten nothing, so it needs no independent witness.
             if device.may_be_all_in_full_subtrees(met) && device.is_covered_by(met.witness) {
                 return Self::Confirmed;
             }

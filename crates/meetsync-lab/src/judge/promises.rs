@@ -9,9 +9,9 @@ use meetsync::fact::Role;
 use super::meeting::{Observation, Side};
 use crate::catalog::{FactRef, FactSet, Revoking, Says, Standing};
 
-const ORPHANS_OF_ONE_SUBTREE: usize = 512;
+const UNATTACHED_OF_ONE_SUBTREE: usize = 512;
 /// A partial device names so many more in all (`docs/caps.md`).
-const FURTHER_ORPHANS_OF_A_PARTIAL_DEVICE: usize = 2048;
+const FURTHER_UNATTACHED_OF_A_PARTIAL_DEVICE: usize = 2048;
 
 impl Observation<'_> {
     pub fn broken_promises(&self) -> Vec<String> {
@@ -143,7 +143,7 @@ impl Observation<'_> {
     /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
     /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree unless it held an
     /// enrollment of that key. From a member that it refuses as revoked or cut off it takes one only if it held that.
-    /// A partial giver may bring a bounded number of further orphans. It takes no other.
+    /// A partial giver may bring a bounded number of further unattached revocations. It takes no other.
     fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
@@ -161,7 +161,7 @@ impl Observation<'_> {
             role != Role::Subkey && (knows.is_revoked(giver.key) || !knows.is_live(fact))
         });
         let may_refuse = is_fallen_member && !is_member && self.may_admit(giver, taker);
-        let is_orphan =
+        let is_unattached =
             |&key: &_| is_full_meeting && !givers.roles(key).any(|(fact, _)| givers.is_live(fact));
         let dead_subtree = |key| {
             let above = catalog.enrollments(key).take(1).flat_map(|fact| catalog.chain(fact));
@@ -173,11 +173,11 @@ impl Observation<'_> {
             may_refuse && (is_paid(key) || (!knows.is_revoked(giver.key) && dead_subtree(*key).is_some()))
         };
         let (paid, unpaid): (Vec<_>, Vec<_>) =
-            others.into_iter().filter(|key| is_orphan(key) || is_handed_over(key)).partition(is_paid);
-        let orphans = unpaid.into_iter().counts_by(dead_subtree);
-        let within: usize = orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum();
+            others.into_iter().filter(|key| is_unattached(key) || is_handed_over(key)).partition(is_paid);
+        let unattached = unpaid.into_iter().counts_by(dead_subtree);
+        let within: usize = unattached.values().map(|&count| count.min(UNATTACHED_OF_ONE_SUBTREE)).sum();
         let further = match is_full_meeting && self.script.kind_of(giver.key).is_partial() {
-            true => (orphans.values().sum::<usize>() - within).min(FURTHER_ORPHANS_OF_A_PARTIAL_DEVICE),
+            true => (unattached.values().sum::<usize>() - within).min(FURTHER_UNATTACHED_OF_A_PARTIAL_DEVICE),
             false => 0,
         };
         keys.len() - trusted.len() - paid.len() - within - further

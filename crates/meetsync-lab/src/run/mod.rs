@@ -66,7 +66,7 @@ pub struct Options {
     /// For the nodes that begin on an earlier release.
     pub earlier: Option<Program>,
     pub cache: Cache,
-    /// The nodes begin as after a boot, and so wait for a second word. Otherwise they have been running.
+    /// The nodes begin as after a boot, and so wait for an independent witness. Otherwise they have been running.
     pub after_boot: bool,
 }
 

@@ -34,7 +34,7 @@ impl Observer {
 
     /// The revoked keys with more enrollments than one commit marks.
     pub fn maybe_unmarked(&self) -> impl Iterator<Item = Key> {
-        let is_crowded = |key: &Key| self.model.grants_of(*key).count() > self.caps.marks_per_commit;
+        let is_crowded = |key: &Key| self.model.grants_of(*key).count() > self.caps.markers_per_commit;
         self.model.revoked.iter().copied().filter(is_crowded)
     }
 

@@ -84,7 +84,7 @@ impl Contact {
 pub trait Items {
     fn items(&self) -> impl Iterator<Item = Item>;
     /// One for each live enrollment of a key that is revoked.
-    fn marks_of(&self, key: Key) -> impl Iterator<Item = Item>;
+    fn markers_of(&self, key: Key) -> impl Iterator<Item = Item>;
     /// Whether an item is missing here, and is not known to be cut off.
     fn lacks(&self, item: &Item) -> bool;
 }
@@ -94,10 +94,10 @@ impl Items for Model {
         let facts = self
             .live()
             .map(|fact| Item { chain: self.chain(fact).collect(), says: Says::Fact(fact.clone()) });
-        facts.chain(self.revoked.iter().flat_map(|key| self.marks_of(*key)))
+        facts.chain(self.revoked.iter().flat_map(|key| self.markers_of(*key)))
     }
 
-    fn marks_of(&self, key: Key) -> impl Iterator<Item = Item> {
+    fn markers_of(&self, key: Key) -> impl Iterator<Item = Item> {
         self.live_grants(key).map(move |grant| Item { chain: grant.above.clone(), says: Says::Revoked(key) })
     }
 

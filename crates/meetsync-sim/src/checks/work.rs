@@ -18,7 +18,7 @@ pub struct WorkBudget {
     /// Of messages that carry facts. The peer pays for those with its airtime.
     pub bytes_served: u64,
     /// How many revocations its calls have put in force that it was not sent.
-    pub from_home: u64,
+    pub from_wal: u64,
     done: Work,
     /// The reads that have been put down to stored facts.
     credited: u64,
@@ -35,18 +35,13 @@ impl WorkBudget {
 
 impl Observer {
     pub fn settle(&mut self, budget: &mut WorkBudget) -> Checked {
-        let WorkBudget {
-            bytes_received,
-            bytes_served,
-            from_home,
-            done: Work { reads, signatures },
-            credited,
-        } = budget;
+        let WorkBudget { bytes_received, bytes_served, from_wal, done: Work { reads, signatures }, credited } =
+            budget;
         // A meeting first tries again what waits in the write-ahead log.
-        let of_home = SIGNATURES_IN_REVOCATION * *from_home;
+        let of_wal = SIGNATURES_IN_REVOCATION * *from_wal;
         ensure!(
             Work,
-            *signatures <= *bytes_received / BYTES_PER_SIGNATURE + of_home,
+            *signatures <= *bytes_received / BYTES_PER_SIGNATURE + of_wal,
             "it checked {signatures} signatures for {bytes_received} bytes"
         );
         let paid = READS_PER_BYTE * (*bytes_received + *bytes_served + HANDSHAKE_BYTES);

@@ -165,15 +165,15 @@ impl Encounter {
             let giver = records[1 - taker];
             let is_flooded = LazyCell::new(|| {
                 let has_refused = giver.meetings.iter().any(|met| met.is_refused.get());
-                let flood = records.iter().filter_map(|it| it.terms.orphan_bound).fold(FLOOD, usize::min);
-                record.orphans() >= flood
-                    || giver.orphans() >= if has_refused { FLOOD_FROM_REFUSED.min(flood) } else { flood }
+                let flood = records.iter().filter_map(|it| it.terms.unattached_bound).fold(FLOOD, usize::min);
+                record.unattached() >= flood
+                    || giver.unattached() >= if has_refused { FLOOD_FROM_REFUSED.min(flood) } else { flood }
             });
             let lacked = met.peer_held.revoked.difference(&record.held.revoked);
             for key in lacked.filter(|_| *outcome == Outcome::Complete) {
-                let is_orphan = |held: &Model| held.live_grants(*key).next().is_none();
-                let is_orphan = is_orphan(&met.peer_held) || is_orphan(&giver.held);
-                let is_excused = record.excuse(Limit::D, is_orphan && *is_flooded, key);
+                let is_unattached = |held: &Model| held.live_grants(*key).next().is_none();
+                let is_unattached = is_unattached(&met.peer_held) || is_unattached(&giver.held);
+                let is_excused = record.excuse(Limit::D, is_unattached && *is_flooded, key);
                 promise!(
                     record,
                     NoDifferenceLeft,
@@ -213,13 +213,13 @@ impl Encounter {
         }
         let was_upset = (0..2).any(|side| records[side].upsets != self.0[side].upsets);
         // A revocation that has found no room still keeps its key from being met.
-        let is_doubted = self.0.iter().any(|met| met.is_refused.get())
+        let has_unstored_revocation = self.0.iter().any(|met| met.is_refused.get())
             && records.iter().any(|it| it.may_suspect_disk() || it.may_have_lost_past);
-        if was_upset || is_doubted {
+        if was_upset || has_unstored_revocation {
             // Or else one side has stopped or rewritten its store, and the meeting has not run to its end.
             record.excuse(
                 Limit::A,
-                is_doubted || records.iter().any(|it| it.has_had_disk_trouble()),
+                has_unstored_revocation || records.iter().any(|it| it.has_had_disk_trouble()),
                 &"a meeting",
             );
             return Ok(());
@@ -288,7 +288,7 @@ impl Record {
         *self.terms.chain.last().expect("it has started")
     }
 
-    fn orphans(&self) -> usize {
+    fn unattached(&self) -> usize {
         self.held.revoked.iter().filter(|key| self.held.live_grants(**key).next().is_none()).count()
     }
 

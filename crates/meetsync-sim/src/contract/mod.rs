@@ -68,13 +68,13 @@ impl Limit {
 /// A breach that no limit covers, and that is among the known issues. The run goes on, so that it hides no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenBug {
-    NoSecondWord,
+    NoIndependentWitness,
     NoWitnessLeft,
     DeclinedForGood,
 }
 
 impl OpenBug {
-    pub const ALL: [Self; 3] = [Self::NoSecondWord, Self::NoWitnessLeft, Self::DeclinedForGood];
+    pub const ALL: [Self; 3] = [Self::NoIndependentWitness, Self::NoWitnessLeft, Self::DeclinedForGood];
 
     /// Under which its breaches are counted.
     pub fn name(self) -> &'static str {
@@ -83,7 +83,7 @@ impl OpenBug {
                 "broken by bug 1341: a full or failing disk has left a doubt that needs an operator"
             }
             Self::NoWitnessLeft => "broken by bug 2603: no peer has its whole past, so it needs an operator",
-            Self::NoSecondWord => {
+            Self::NoIndependentWitness => {
                 "broken by bug 2602: all witnesses lie in one branch, so it needs an operator"
             }
         }

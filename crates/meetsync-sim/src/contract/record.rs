@@ -28,7 +28,7 @@ pub struct Terms {
     /// It is built to take so little that ordinary work is to it a flood by many thieves.
     pub is_strained: bool,
     /// The bound of limit D, below which it is built to carry every revocation. Unless stated, it is the usual one.
-    pub orphan_bound: Option<usize>,
+    pub unattached_bound: Option<usize>,
     /// How many witnesses it is built to remember, if not all that it meets.
     pub witness_bound: Option<usize>,
 }

@@ -218,7 +218,11 @@ impl Record {
     /// Its operator has had to speak before it would answer again, although it has met all these `witnesses`.
     pub fn needed_operator(&mut self, witnesses: &[Witness]) -> Kept {
         let is_known = self.excuse(Limit::C, self.has_lost_every_copy, &"an operator")
-            || self.blame(OpenBug::NoSecondWord, self.lacks_second_word(witnesses), &"an operator");
+            || self.blame(
+                OpenBug::NoIndependentWitness,
+                self.lacks_independent_witness(witnesses),
+                &"an operator",
+            );
         promise!(self, DevicesConverge, is_known, "needs an operator, and has not lost every copy");
         self.is_behind = false;
         Ok(())
@@ -234,7 +238,7 @@ impl Record {
     }
 
     /// It cannot rule out that a disk was put back, and one thief could be behind all the witnesses that it remembers.
-    fn lacks_second_word(&self, witnesses: &[Witness]) -> bool {
+    fn lacks_independent_witness(&self, witnesses: &[Witness]) -> bool {
         let remembered = self.terms.witness_bound.unwrap_or(usize::MAX).min(witnesses.len());
         let behind = witnesses
             .iter()
@@ -262,8 +266,8 @@ impl Record {
         let is_known = self.excuse(Limit::C, doubts_its_past && self.has_lost_every_copy, refusal)
             || self.blame(OpenBug::NoWitnessLeft, witnesses.is_empty(), refusal)
             || self.blame(
-                OpenBug::NoSecondWord,
-                doubts_its_past && self.may_have_lost_past && self.lacks_second_word(witnesses),
+                OpenBug::NoIndependentWitness,
+                doubts_its_past && self.may_have_lost_past && self.lacks_independent_witness(witnesses),
                 refusal,
             )
             || self.blame(OpenBug::DeclinedForGood, doubts_its_past && has_lacked_room, refusal);

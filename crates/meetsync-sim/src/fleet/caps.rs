@@ -25,13 +25,13 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
     }
     caps! {
         {
-            marks_per_commit: draw(usual.marks_per_commit),
-            marks_per_step: draw(usual.marks_per_step),
+            markers_per_commit: draw(usual.markers_per_commit),
+            markers_per_step: draw(usual.markers_per_step),
             retired_per_step: draw(usual.retired_per_step),
             retiring_spans: draw(usual.retiring_spans),
             further_enrollments: draw(usual.further_enrollments),
             team_admins: draw(usual.team_admins),
-            home_bytes: 128 << 10,
+            wal_bytes: 128 << 10,
             name_bytes: draw(256).max(128 << 10),
             known_full: draw(usual.known_full),
             left_out: draw(usual.left_out),
@@ -42,16 +42,16 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             agreed_spans: draw(usual.agreed_spans),
             kept_spans: draw(usual.kept_spans),
             agreements: draw(usual.agreements),
-            team_word_bytes: 4096,
+            team_agreement_bytes: 4096,
             copy_check_bytes: 1024,
         }
         if has_small_rooms {
-            orphans_per_signer in 1..=4,
-            orphans_in_network in 8..=256,
-            orphans_of_strangers in 1..=8,
-            orphans_per_group in 1..=4,
-            orphans_per_offer in 1..=8,
-            orphan_pages in 1..=4,
+            unattached_per_signer in 1..=4,
+            unattached_in_network in 8..=256,
+            unattached_of_strangers in 1..=8,
+            unattached_per_group in 1..=4,
+            unattached_per_offer in 1..=8,
+            unattached_pages in 1..=4,
             keys_of_fallen in 1..=4,
         }
         if true {
@@ -101,7 +101,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             shown_parts in 1..=4,
             watched_subtrees in 1..=4,
             survey_keys in 1..=4,
-            marks_read in 1..=16,
+            markers_read in 1..=16,
             named_keys in 1..=4,
             sampled_admins in 1..=4,
             awaited_facts in 1..=4,

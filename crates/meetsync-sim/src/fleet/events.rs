@@ -52,7 +52,7 @@ const TROUBLES: [Event; 34] = [
     Fleet::steal,
     Fleet::scheme,
     Fleet::scheme,
-    Fleet::harp_on_an_orphan,
+    Fleet::harp_on_an_unattached,
     Fleet::hide_a_revocation,
     Fleet::enroll_revoked_keys,
     Fleet::enroll_revoked_keys,

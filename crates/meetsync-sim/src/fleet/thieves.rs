@@ -32,7 +32,7 @@ impl Fleet {
     }
 
     /// A victim holds a key with very many dead sponsors, and a thief goes on and on about that key.
-    pub(super) fn harp_on_an_orphan(&mut self) -> Checked {
+    pub(super) fn harp_on_an_unattached(&mut self) -> Checked {
         // Its facts cost as much as all the rest of a seed.
         if !one_in(&mut self.rng, 8) {
             return Ok(());

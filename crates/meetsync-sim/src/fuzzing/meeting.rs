@@ -119,7 +119,7 @@ pub fn seeds(side: Side) -> Vec<Vec<u8>> {
 
 /// What is said only beside a backlog, many revocations, or a lack of room.
 fn rare_messages() -> Vec<Message> {
-    let news = [NewsMessage::Names, NewsMessage::Want, NewsMessage::RevokedBelow, NewsMessage::Orphans];
+    let news = [NewsMessage::Names, NewsMessage::Want, NewsMessage::RevokedBelow, NewsMessage::Unattached];
     let lacks = Message::Lacks(List(vec![(Default::default(), meetsync::fact::Scope::ALL, 7, Some([7; 3]))]));
     let no_room = Message::NoRoom(List(vec![[meetsync::fact::Key([7; 32]); 2].into_iter().collect()]));
     let sponsor = [meetsync::fact::Key([7; 32])].into_iter().collect();

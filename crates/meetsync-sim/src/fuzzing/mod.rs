@@ -6,13 +6,13 @@ mod datagram;
 mod decoders;
 mod fixture;
 mod format_12;
-mod home;
 mod meeting;
 mod request;
 mod second_copy;
 mod signed;
 mod store;
 mod ticket;
+mod wal;
 
 use meetsync::Side;
 
@@ -48,7 +48,7 @@ pub static TARGETS: [Target; 18] = [
     Target { name: "store", run: store::open, seeds: store::seeds },
     Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
     Target { name: "conversion", run: store::convert, seeds: store::seeds },
-    Target { name: "home", run: home::replay, seeds: home::seeds },
+    Target { name: "home", run: wal::replay, seeds: wal::seeds },
     Target { name: "second-copy", run: second_copy::restore, seeds: second_copy::seeds },
 ];
 

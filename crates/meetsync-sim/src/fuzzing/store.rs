@@ -266,11 +266,11 @@ mod tests {
 
     /// No signature covers a signer summary, and later records rest on it.
     #[test]
-    fn a_genuine_fact_with_a_false_card_is_not_read_even_under_a_good_checksum() {
+    fn a_genuine_fact_with_a_false_signer_summary_is_not_read_even_under_a_good_checksum() {
         const WHOLE: u8 = 0;
-        const WITH_CARD: u8 = 1;
+        const WITH_SUMMARY: u8 = 1;
         // The fact's length, the key, the id and the scope's length.
-        const CARD_BEFORE_SCOPE: usize = 2 + 32 + 32 + 1;
+        const SUMMARY_BEFORE_SCOPE: usize = 2 + 32 + 32 + 1;
         let is_read_after = |form: u8, change: &dyn Fn(&mut Vec<u8>, usize)| {
             let mut blocks = SNAPSHOT.clone();
             let bytes = &mut blocks
@@ -279,20 +279,23 @@ mod tests {
                 .unwrap()
                 .bytes;
             let (fact, behind) = postcard::take_from_bytes::<Vec<u8>>(&bytes[HEADER_BYTES + 1..]).unwrap();
-            let card = bytes.len() - behind.len();
-            change(bytes, card);
+            let summary = bytes.len() - behind.len();
+            change(bytes, summary);
             let disk = Arc::new(FaultyDisk::holding(edit(&blocks, &[FORGES]).0));
             let records = meetsync::store::Snapshot::open(disk).unwrap().records().unwrap();
             records.map_while(Result::ok).any(|record| record.fact.bytes() == fact)
         };
-        assert!(is_read_after(WITH_CARD, &|_, _| {}) && is_read_after(WHOLE, &|_, _| {}));
-        for byte in 0..=CARD_BEFORE_SCOPE {
-            assert!(!is_read_after(WITH_CARD, &|bytes, card| bytes[card + byte] ^= 1), "byte {byte}");
+        assert!(is_read_after(WITH_SUMMARY, &|_, _| {}) && is_read_after(WHOLE, &|_, _| {}));
+        for byte in 0..=SUMMARY_BEFORE_SCOPE {
+            assert!(
+                !is_read_after(WITH_SUMMARY, &|bytes, summary| bytes[summary + byte] ^= 1),
+                "byte {byte}"
+            );
         }
-        let add_card = |bytes: &mut Vec<u8>, card| {
-            bytes[HEADER_BYTES] = WITH_CARD;
-            bytes.splice(card..card, [0; CARD_BEFORE_SCOPE]);
+        let add_summary = |bytes: &mut Vec<u8>, summary| {
+            bytes[HEADER_BYTES] = WITH_SUMMARY;
+            bytes.splice(summary..summary, [0; SUMMARY_BEFORE_SCOPE]);
         };
-        assert!(!is_read_after(WHOLE, &add_card), "only admins and devices have cards");
+        assert!(!is_read_after(WHOLE, &add_summary), "only admins and devices have cards");
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{Message, Omission, OrphanMessage, RunMessage, StreamMessage};
+use meetsync::meeting::wire::{Message, Omission, RunMessage, StreamMessage, UnattachedMessage};
 use meetsync::{Caps, Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
@@ -101,9 +101,9 @@ impl Link {
             if was_unreadable { &[] } else { &node.arrived },
             &end.report,
         )?;
-        let is_from_home =
+        let is_from_wal =
             |fact: &&Fact| fact.as_revocation().is_some() && !end.traffic.offered.contains(fact);
-        end.budget.from_home += node.arrived.iter().filter(is_from_home).count() as u64;
+        end.budget.from_wal += node.arrived.iter().filter(is_from_wal).count() as u64;
         if node.disk.errors() > errors {
             node.observer.note_failed_write();
         }
@@ -127,11 +127,11 @@ impl Link {
         self.ends[index].traffic.note_cut_off(&node.observer.model);
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() || !node.observer.newly_quiet.is_empty() {
-            let named = &self.ends[index].traffic.orphans_named;
+            let named = &self.ends[index].traffic.unattached_named;
             // A page that was heard in an earlier meeting is named only by its tag.
-            let asked = &self.ends[1 - index].traffic.orphans_wanted;
+            let asked = &self.ends[1 - index].traffic.unattached_wanted;
             let tags = &self.ends[index].traffic.pages_offered;
-            let paged = node.observer.orphans_paged.offered(self.liar.salt(), tags).copied().collect();
+            let paged = node.observer.unattached_paged.offered(self.liar.salt(), tags).copied().collect();
             // A refused peer's needs an enrollment of its key, or else of its revoked or cut-off signer and a peer that
             // is not itself revoked.
             let is_known = |key: Key| node.observer.before.grants_of(key).next().is_some();
@@ -169,8 +169,8 @@ impl Link {
                     || is_late(key)
             };
             node.blame(node.observer.check_quiet(is_handed_over))?;
-            let is_remnant = |fact: &Fact| node.has_taken_back(fact);
-            node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered, is_remnant))?;
+            let is_undecodable = |fact: &Fact| node.has_taken_back(fact);
+            node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered, is_undecodable))?;
         }
         self.interrogate(nodes, index)?;
         let node = &nodes[self.ends[index].node];
@@ -207,7 +207,7 @@ impl Link {
             Message::Probe(_) => "probe",
             Message::AskAgain(_) => "question put off",
             Message::Revoked(_) => "revoked keys named",
-            Message::Orphans(OrphanMessage::Revocations { .. }) => "orphans sent",
+            Message::Unattached(UnattachedMessage::Revocations { .. }) => "orphans sent",
             Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
             Message::Run(RunMessage::Arrived(_)) => "run gathered",
             Message::Stream(StreamMessage::Invite(_)) => "stream invited",
@@ -246,10 +246,10 @@ impl Link {
                 fact.subject()
             ));
         }
-        let is_doubted = |fact: &Fact| {
+        let has_unstored_revocation = |fact: &Fact| {
             fact.as_revocation().is_some_and(|body| node.observer.maybe_doubted.contains(&body.key))
         };
-        let stored = || facts.iter().filter(|fact| !is_doubted(fact)).cloned().collect_vec();
+        let stored = || facts.iter().filter(|fact| !has_unstored_revocation(fact)).cloned().collect_vec();
         node.blame(match message {
             // It goes to anyone who has the members' secret.
             Message::Announcement(_) => {
@@ -262,7 +262,7 @@ impl Link {
             }
             Message::Refuse { .. }
             | Message::FurtherReasons(_)
-            | Message::LastWords(_)
+            | Message::FinalRevocations(_)
             | Message::Chain(_)
             | Message::Revocation(_) => node.observer.check_shown(&stored()),
             Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
@@ -271,15 +271,16 @@ impl Link {
                 let is_asked = |key: &Key| end.traffic.is_asked(key) || node.disk.failed_reads() > 0;
                 node.observer.check_sent(&stored(), &known, &end.traffic.offered, is_asked)
             }),
-            Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
-                let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);
+            Message::Unattached(_) => self.check_admission(nodes, index, &known).and_then(|()| {
+                let is_wanted = |key: &Key| is_among(key, &end.traffic.unattached_wanted);
                 node.observer.check_sent(&facts, &known, &end.traffic.offered, is_wanted)
             }),
             _ => self.check_admission(nodes, index, &known).and_then(|()| {
                 // One that the store could not take goes only with an enrollment of its key.
                 let enrolled = facts.iter().filter_map(|fact| Some(fact.as_enrollment()?.key)).collect_vec();
                 let goes_along = |fact: &Fact| {
-                    is_doubted(fact) && fact.revoked_key().is_some_and(|key| enrolled.contains(&key))
+                    has_unstored_revocation(fact)
+                        && fact.revoked_key().is_some_and(|key| enrolled.contains(&key))
                 };
                 let stored = facts.iter().filter(|fact| !goes_along(fact)).cloned().collect_vec();
                 node.observer
@@ -368,7 +369,7 @@ impl Link {
                             .is_none_or(|[givers, takers]| is_enrolled(givers) || is_enrolled(takers)))
             };
             // Its enrollment may have come to the giver after the offer was made.
-            let is_orphan = |key: Key| {
+            let is_unattached = |key: Key| {
                 let was_one = self.ends[giver].at_start.model.live_grants(key).next().is_none();
                 givers.live_grants(key).next().is_none() || (was_one && !taker.observer.model.is_trusted(key))
             };
@@ -385,7 +386,7 @@ impl Link {
                         && (is_dead(takers) || is_untold)
                         && is_past_a_bound(caps, [givers, &takers.with(taken)], key)
                 };
-                (is_orphan(key) && is_past_a_bound(caps, observers.map(|it| &*it.model), key))
+                (is_unattached(key) && is_past_a_bound(caps, observers.map(|it| &*it.model), key))
                     || when_named.is_some_and(was_left_out)
                     || when_sent.iter().any(|(sent, held)| *sent == key && was_left_out(held))
             };
@@ -421,12 +422,12 @@ impl Link {
 
 /// Whether the unattached revocation of `key` may be one too many for the giver to name, or for the taker's room.
 fn is_past_a_bound([givers, caps]: [&Caps; 2], [giver, taker]: [&Model; 2], key: Key) -> bool {
-    let [offered, wanted] = [givers, caps].map(|it| it.orphans_per_group.min(it.orphans_per_offer));
-    let named = offered.min(wanted).min(givers.orphans_of_strangers);
+    let [offered, wanted] = [givers, caps].map(|it| it.unattached_per_group.min(it.unattached_per_offer));
+    let named = offered.min(wanted).min(givers.unattached_of_strangers);
     let signers = |model: &Model| {
-        let is_orphan =
+        let is_unattached =
             |fact: &&Fact| fact.revoked_key().is_some_and(|key| model.live_grants(key).next().is_none());
-        model.revocations().filter(is_orphan).unique_by(|fact| fact.id()).map(Fact::author).collect_vec()
+        model.revocations().filter(is_unattached).unique_by(|fact| fact.id()).map(Fact::author).collect_vec()
     };
     let (held, mut offered) =
         (signers(taker), giver.revocations().filter(|fact| fact.revoked_key() == Some(key)));
@@ -435,15 +436,15 @@ fn is_past_a_bound([givers, caps]: [&Caps; 2], [giver, taker]: [&Model; 2], key:
         let held_in =
             |top: &[Key]| held.iter().filter(|it| chains(**it).any(|chain| chain.starts_with(top))).count();
         chains(signer).any(|chain| {
-            (1..=chain.len()).any(|depth| held_in(&chain[..depth]) >= caps.orphans_in_network >> depth)
+            (1..=chain.len()).any(|depth| held_in(&chain[..depth]) >= caps.unattached_in_network >> depth)
         })
     };
     let is_full = |fact: &Fact| match taker.grants_of(fact.author()).next() {
         Some(_) => {
-            held.iter().filter(|signer| **signer == fact.author()).count() >= caps.orphans_per_signer
+            held.iter().filter(|signer| **signer == fact.author()).count() >= caps.unattached_per_signer
                 || has_full_subtree(fact.author())
         }
-        None => held.len() >= caps.orphans_of_strangers,
+        None => held.len() >= caps.unattached_of_strangers,
     };
     signers(giver).len() > named || (taker.grants_of(key).next().is_none() && offered.any(is_full))
 }

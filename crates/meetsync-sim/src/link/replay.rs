@@ -41,7 +41,7 @@ impl Recording {
         if let Some((was_admitted, report)) = played.flatten() {
             // A meeting first tries again what waits in the write-ahead log.
             let has_waited = |fact: &&Fact| {
-                fact.revoked_key().is_some_and(|key| node.observer.may_be_at_home.contains(&key))
+                fact.revoked_key().is_some_and(|key| node.observer.may_be_in_wal.contains(&key))
             };
             // What it took while it could not be read shows only now.
             let arrived = if was_unreadable { &[] } else { &node.arrived[..] };

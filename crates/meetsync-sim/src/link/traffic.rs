@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::wire::{
-    GroupError, LastWords, Message, NewsMessage, Omission, OrphanMessage, RevokedIn,
+    FinalRevocations, GroupError, Message, NewsMessage, Omission, RevokedIn, UnattachedMessage,
 };
 use meetsync::meeting::{Hearsay, Past};
 use meetsync::store::Subtree;
@@ -38,12 +38,12 @@ pub struct Traffic {
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as unattached revocations, and of those that it has been
     /// asked for.
-    pub orphans_named: BTreeSet<[u8; 8]>,
+    pub unattached_named: BTreeSet<[u8; 8]>,
     /// What its peer and it held when the first of those were named.
     pub held_when_named: Option<[Rc<Model>; 2]>,
     /// The same for each key whose unattached revocation it was sent, at that moment.
     pub held_when_sent: Vec<(Key, [Rc<Model>; 2])>,
-    pub orphans_wanted: BTreeSet<[u8; 8]>,
+    pub unattached_wanted: BTreeSet<[u8; 8]>,
     /// The same, for a refused peer's final revocations.
     pub last_named: BTreeSet<[u8; 8]>,
     pub last_wanted: BTreeSet<[u8; 8]>,
@@ -149,19 +149,21 @@ impl Link {
         }
         let traffic = &mut end.traffic;
         match message {
-            Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
+            Message::Unattached(UnattachedMessage::Names { keys, chosen, further, .. }) => {
                 traffic.held_when_named.get_or_insert(held.clone());
-                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
+                traffic.unattached_named.extend(keys.0.iter().map(|(key, _)| key));
                 traffic.pages_offered.extend(chosen.0.iter().chain(further.0.iter().map(|(tag, _)| tag)));
             }
-            Message::Orphans(OrphanMessage::Page { signers, keys }) => {
-                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
-                nodes[end.node].observer.orphans_paged.note(&signers.0, &keys.0);
+            Message::Unattached(UnattachedMessage::Page { signers, keys }) => {
+                traffic.unattached_named.extend(keys.0.iter().map(|(key, _)| key));
+                nodes[end.node].observer.unattached_paged.note(&signers.0, &keys.0);
             }
-            Message::Orphans(OrphanMessage::Found { keys, .. }) => traffic.orphans_named.extend(&keys.0),
-            Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
-            Message::LastWords(LastWords::Names(keys)) => traffic.last_named.extend(&keys.0),
-            Message::LastWords(LastWords::Want(keys)) => traffic.last_wanted.extend(&keys.0),
+            Message::Unattached(UnattachedMessage::Found { keys, .. }) => {
+                traffic.unattached_named.extend(&keys.0)
+            }
+            Message::Unattached(UnattachedMessage::Want(keys)) => traffic.unattached_wanted.extend(&keys.0),
+            Message::FinalRevocations(FinalRevocations::Names(keys)) => traffic.last_named.extend(&keys.0),
+            Message::FinalRevocations(FinalRevocations::Want(keys)) => traffic.last_wanted.extend(&keys.0),
             _ => {}
         }
         let model = &nodes[end.node].observer.model;
@@ -186,7 +188,7 @@ impl Link {
             });
         }
         traffic.asked.extend(asked);
-        if matches!(message, Message::Orphans(_)) {
+        if matches!(message, Message::Unattached(_)) {
             traffic
                 .held_when_sent
                 .extend(facts.iter().filter_map(|it| Some((it.revoked_key()?, held.clone()))));
@@ -194,7 +196,10 @@ impl Link {
         if matches!(message, Message::Announcement(_)) {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
         }
-        if matches!(message, Message::Revocation(_) | Message::LastWords(LastWords::Revocations(_))) {
+        if matches!(
+            message,
+            Message::Revocation(_) | Message::FinalRevocations(FinalRevocations::Revocations(_))
+        ) {
             traffic.handed_over.extend(facts.iter().filter_map(Fact::revoked_key));
         }
         if is_from_liar && message.carries_facts() {
@@ -221,8 +226,8 @@ impl Link {
         if !Rc::ptr_eq(&searched, holds) {
             let due = peer.budget.bytes_received + peer.arriving.len() as u64;
             let new = |key: &Key| {
-                let old = searched.marks_of(*key).collect_vec();
-                holds.marks_of(*key).filter(move |item: &Item| !old.contains(item))
+                let old = searched.markers_of(*key).collect_vec();
+                holds.markers_of(*key).filter(move |item: &Item| !old.contains(item))
             };
             peer.late_news.extend(known.revoked.iter().flat_map(new).map(|item| (due, item)));
         }

@@ -24,7 +24,7 @@ const ENDS_COMMIT: u8 = 2;
 const HISTORY_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 /// Behind the fact's length and the key.
-const CARD_ID_OFFSET: usize = 2 + 32;
+const SUMMARY_ID_OFFSET: usize = 2 + 32;
 /// A packed fact is followed by the first bytes of its `via`, and of each member that has a signer summary.
 const VIA_HINT_BYTES: usize = 4;
 const MEMBER_HINT_BYTES: usize = 6;
@@ -56,7 +56,7 @@ struct PackedTerms {
 }
 
 #[derive(Deserialize)]
-struct Card<'a> {
+struct SignerSummary<'a> {
     _fact_len: [u8; 2],
     key: [u8; 32],
     id: [u8; 32],
@@ -125,7 +125,7 @@ impl<'a> Log<'a> {
         let fact = self.unpack(&shape, at)?;
         let (place, hints) = (shape.hints.clone(), shape.hints_for(&fact));
         if matches!(shape.packed, Packed::Signer(_)) && genuine.find(fact.bytes()).is_none() {
-            let id_offset = (shape.anchor - at) as usize + CARD_ID_OFFSET;
+            let id_offset = (shape.anchor - at) as usize + SUMMARY_ID_OFFSET;
             bytes[id_offset..][..size_of::<FactId>()].copy_from_slice(&fact.id().0);
         }
         bytes[place].iter_mut().zip(hints).for_each(|(byte, hint)| *byte = hint);
@@ -162,9 +162,9 @@ impl<'a> Log<'a> {
             }
             Packed::Roster(signed, team, version, _, others) => {
                 let (author, via, scope) = self.signer(rests_on[0], last)?;
-                let with_cards = rests_on[1..].iter().map(|card| Some(self.signer(*card, last)?.0));
+                let with_summaries = rests_on[1..].iter().map(|summary| Some(self.signer(*summary, last)?.0));
                 let members: Option<Vec<Key>> =
-                    with_cards.chain(others.iter().map(|key| Some(Key(*key)))).collect();
+                    with_summaries.chain(others.iter().map(|key| Some(Key(*key)))).collect();
                 let roster = Roster::new(team.clone().unwrap_or(scope), *version, members?);
                 (signed, author, Some(via), Body::Roster(roster))
             }
@@ -173,18 +173,20 @@ impl<'a> Log<'a> {
         Fact::assemble(Statement { network_tag, author, via, date, body }, &joined(&signed.signature)).ok()
     }
 
-    fn signer(&self, card: Position, last: Position) -> Option<(Key, FactId, Scope)> {
+    fn signer(&self, summary: Position, last: Position) -> Option<(Key, FactId, Scope)> {
         let from_fact = |(segment, offset): (Position, usize)| {
             let before = &self.segments[&segment][..offset];
             let fact = self.registry?.ending_in(before).filter(|fact| before.ends_with(fact.bytes()))?;
             fact.as_enrollment().map(|body| (body.key, fact.id(), body.scope.clone()))
         };
-        let from_card = |(segment, offset): (Position, usize)| {
-            let Card { key, id, scope, .. } =
+        let from_summary = |(segment, offset): (Position, usize)| {
+            let SignerSummary { key, id, scope, .. } =
                 postcard::from_bytes(&self.segments[&segment][offset..]).ok()?;
             Some((Key(key), FactId(id), scope.parse().ok()?))
         };
-        self.places(card, last).find_map(from_fact).or_else(|| self.places(card, last).find_map(from_card))
+        self.places(summary, last)
+            .find_map(from_fact)
+            .or_else(|| self.places(summary, last).find_map(from_summary))
     }
 
     /// The segments that reach to `at`, and the offset in each. There are several if one is from an old copy.
@@ -202,7 +204,7 @@ impl<'a> Candidate<'a> {
         let mut anchor = at;
         if let Packed::Signer(_) = packed {
             anchor += (bytes.len() - rest.len()) as u64;
-            rest = postcard::take_from_bytes::<Card>(rest).ok()?.1;
+            rest = postcard::take_from_bytes::<SignerSummary>(rest).ok()?.1;
         }
         let hint_bytes = match &packed {
             Packed::Whole(_) | Packed::Signer(_) => 0,
@@ -217,8 +219,8 @@ impl<'a> Candidate<'a> {
     fn hints_for(&self, fact: &Fact) -> Vec<u8> {
         let mut hints = fact.via().map_or_else(Vec::new, |via| via.0[..VIA_HINT_BYTES].to_vec());
         if let (Packed::Roster(.., others), Some(roster)) = (&self.packed, fact.as_roster()) {
-            let with_cards = roster.members.iter().filter(|key| !others.contains(&key.0));
-            hints.extend(with_cards.flat_map(|key| &key.0[..MEMBER_HINT_BYTES]));
+            let with_summaries = roster.members.iter().filter(|key| !others.contains(&key.0));
+            hints.extend(with_summaries.flat_map(|key| &key.0[..MEMBER_HINT_BYTES]));
         }
         hints
     }
@@ -237,11 +239,11 @@ impl<'a> Candidate<'a> {
             Packed::Subkey(signed, ..) => (signed, &[][..]),
             Packed::Roster(signed, _, _, steps, _) => (signed, &steps[..]),
         };
-        let cards = steps.iter().scan(self.at, |card, step| {
-            *card = card.saturating_sub(*step);
-            Some(*card)
+        let summaries = steps.iter().scan(self.at, |summary, step| {
+            *summary = summary.saturating_sub(*step);
+            Some(*summary)
         });
-        [self.at.saturating_sub(signed.rests_on)].into_iter().chain(cards).collect()
+        [self.at.saturating_sub(signed.rests_on)].into_iter().chain(summaries).collect()
     }
 
     fn checksum(&self) -> [u8; CHECKSUM_BYTES] {

@@ -8,7 +8,7 @@ use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::{DiskFault, Image};
 
 use super::Node;
-use super::home::is_home;
+use super::wal::is_wal;
 use crate::machine::log::segment_named;
 use crate::machine::{Corruption, Target, pick};
 use crate::world::Destroyed;
@@ -35,8 +35,8 @@ impl Node {
             self.event("corruption", &format!("{corruption:?}, {place}"));
             self.note_corruption(corruption, self.env.registry.destroyed(before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
-            self.harmed_homes[0] |= is_home(&place) || corruption == Corruption::OldDisk;
-            self.note_losses_at_home(&images, Some(corruption));
+            self.harmed_wals[0] |= is_wal(&place) || corruption == Corruption::OldDisk;
+            self.note_losses_in_wal(&images, Some(corruption));
             let since = &self.observer.promised() - &promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
@@ -58,12 +58,12 @@ impl Node {
     }
 
     /// What it wrote after a corruption is lost too, if it rests on a record that the corruption destroyed.
-    pub(super) fn excuse_orphans(&mut self) {
+    pub(super) fn excuse_unattached(&mut self) {
         if !self.observer.lost_anchors.is_empty() {
-            let orphans = self.env.registry.orphans(&self.disk.image(), &self.observer.lost_anchors);
-            self.observer.may_be_lost.extend(&orphans.facts);
-            self.observer.orphans.extend(orphans.facts);
-            self.observer.lost_anchors.extend(orphans.anchors);
+            let unattached = self.env.registry.unattached(&self.disk.image(), &self.observer.lost_anchors);
+            self.observer.may_be_lost.extend(&unattached.facts);
+            self.observer.unattached.extend(unattached.facts);
+            self.observer.lost_anchors.extend(unattached.anchors);
         }
     }
 
@@ -85,9 +85,9 @@ impl Node {
         self.has_had_bad_sector |=
             ["index-", "cards-", "facts-", "manifest"].iter().any(|it| place.starts_with(it));
         self.bad_sectors.push((name.into(), at));
-        if is_home(place) {
-            self.harmed_homes[0] = true;
-            self.note_losses_at_home(&self.images(), None);
+        if is_wal(place) {
+            self.harmed_wals[0] = true;
+            self.note_losses_in_wal(&self.images(), None);
         }
         self.event("bad sector", place);
     }
@@ -126,9 +126,9 @@ impl Node {
                 (true, self.env.time.now() + Duration::from_secs(3601));
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
-            self.harmed_homes[1] |= is_home(&place);
+            self.harmed_wals[1] |= is_wal(&place);
             self.observer.gap.has_lost_names |= place.starts_with("acknowledged");
-            self.note_losses_at_home(&images, Some(corruption));
+            self.note_losses_in_wal(&images, Some(corruption));
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));

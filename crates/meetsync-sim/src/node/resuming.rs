@@ -81,7 +81,7 @@ impl Node {
         let rest = self.rest()?;
         self.stop(DiskFault::PowerLoss);
         self.start(Device::open)?;
-        let waits = self.device.as_ref().is_some_and(|device| !device.ledger().seals().is_vouched_for());
+        let waits = self.device.as_ref().is_some_and(|device| !device.ledger().stamps().is_vouched_for());
         ensure!(
             Lapse,
             !(waits && self.is_unharmed_since(rest)),
@@ -96,7 +96,7 @@ impl Node {
         let began = self.fault_count().zip(Some(self.env.time.now()));
         self.maintain(20)?;
         let answers_all = |device: &Device| {
-            device.ledger().seals().is_vouched_for()
+            device.ledger().stamps().is_vouched_for()
                 && device.status().is_ok_and(|it| it.stale.is_none() && it.partly_stale.is_none())
         };
         Ok(self.call(answers_all)?.filter(|all| *all).and(began))
@@ -112,19 +112,19 @@ impl Node {
 
     /// Whether its folder stamps can show that its store is no old image, although that has been mounted anew.
     pub(super) fn can_outlast_a_boot(&self) -> bool {
-        self.is_never_restored && !self.has_old_seal
+        self.is_never_restored && !self.has_old_stamp
     }
 
     /// Its store's folder stamp is replaced by the very file that it had one start ago, as an image of that disk would
     /// do.
-    pub fn boot_with_old_seal(&mut self) -> Checked {
+    pub fn boot_with_old_stamp(&mut self) -> Checked {
         self.stop(DiskFault::Kill);
         let Ok(()) = self.disk.rename("seal", "imaged") else { return Ok(()) };
         self.observer.may_be_unsealed = true;
         self.start(Device::open)?;
         self.call(Device::declare_current)?;
         self.stop(DiskFault::PowerLoss);
-        self.has_old_seal = self.disk.rename("imaged", "seal").is_ok();
+        self.has_old_stamp = self.disk.rename("imaged", "seal").is_ok();
         self.start(Device::open)
     }
 }

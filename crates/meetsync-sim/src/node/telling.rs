@@ -24,15 +24,15 @@ impl From<Corruption> for Harm {
 }
 
 /// The least of the bounds on unattached revocations that are smaller than usual.
-fn shrunk_orphan_bound(caps: &Caps) -> Option<usize> {
+fn shrunk_unattached_bound(caps: &Caps) -> Option<usize> {
     let bounds = |it: &Caps| {
-        let deepest = it.orphans_in_network >> (MAX_CHAIN + 1);
+        let deepest = it.unattached_in_network >> (MAX_CHAIN + 1);
         [
-            it.orphans_per_signer,
+            it.unattached_per_signer,
             deepest,
-            it.orphans_of_strangers,
-            it.orphans_per_group,
-            it.orphans_per_offer,
+            it.unattached_of_strangers,
+            it.unattached_per_group,
+            it.unattached_per_offer,
             it.keys_of_fallen + 1,
         ]
     };
@@ -45,16 +45,16 @@ fn shrunk_orphan_bound(caps: &Caps) -> Option<usize> {
 
 impl Node {
     pub(super) fn tell_of_start(&mut self) {
-        let Caps { home_bytes, name_bytes, .. } = self.settings.caps;
+        let Caps { wal_bytes, name_bytes, .. } = self.settings.caps;
         self.record.started(Terms {
             name: self.member.name.clone(),
             chain: self.member.subtree(),
             period: self.settings.stale_after,
             allowances: self.settings.allowances,
             has_second_disk: self.second_disk.is_some(),
-            is_strained: self.settings.caps != Caps { home_bytes, name_bytes, ..Caps::default() },
+            is_strained: self.settings.caps != Caps { wal_bytes, name_bytes, ..Caps::default() },
             witness_bound: Some(self.settings.caps.agreements),
-            orphan_bound: shrunk_orphan_bound(&self.settings.caps),
+            unattached_bound: shrunk_unattached_bound(&self.settings.caps),
         });
     }
 
@@ -65,7 +65,7 @@ impl Node {
             self.record.harmed(Harm::Damage);
         }
         // A device runs on to the end of the call that it dies in. So its other disk sees one fail, and keeps a trace of that.
-        if self.halted().is_some() && (self.second_disk.is_some() || self.has_small_home()) {
+        if self.halted().is_some() && (self.second_disk.is_some() || self.has_small_wal()) {
             self.record.interrupted();
         }
         let is_harmed = self.is_corrupted || self.has_had_bad_sector || self.observer.was_corrupted;

@@ -68,7 +68,7 @@ impl Fleet {
         rng.shuffle(&mut members[DEPOTS..]);
         members.truncate(rng.usize(5..=8));
         let mut caps =
-            Caps { home_bytes: 128 << 10, name_bytes: 128 << 10, assumed_network_mb: 8, ..Caps::default() };
+            Caps { wal_bytes: 128 << 10, name_bytes: 128 << 10, assumed_network_mb: 8, ..Caps::default() };
         if one_in(&mut rng, 4) {
             caps.kept_keys = rng.usize(1..=8);
         }

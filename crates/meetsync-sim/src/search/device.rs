@@ -8,7 +8,7 @@ use fastrand::Rng;
 use meetsync::fact::Body;
 pub use meetsync::fact::{Fact, FactId, Key, Role};
 use meetsync::platform::work;
-use meetsync::store::address::mark_id;
+use meetsync::store::address::marker_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
 use meetsync::{Allowances, Device, Platform, Session, Settings, Side};
 use meetsync_admin::DeviceExt;
@@ -38,7 +38,7 @@ pub fn unknown(author: &Member, bytes: u16, serial: u32) -> Fact {
 /// The id under which devices reconcile that `member` is revoked.
 pub fn id_of_mark(member: &Member) -> FactId {
     let sponsors: Vec<Key> = member.chain.iter().map(Fact::author).collect();
-    mark_id(&sponsors, member.role(), &member.key())
+    marker_id(&sponsors, member.role(), &member.key())
 }
 
 /// Which of a sketch's first cells an id falls in.

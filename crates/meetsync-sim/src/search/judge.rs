@@ -26,10 +26,10 @@ const SLOWDOWN_ROUND_TRIPS: f64 = 0.5;
 
 /// How many unattached revocations one meeting may bring from below one revoked key, for each sponsor of that, besides
 /// those of keys that the receiver had an enrollment of from the start.
-const ORPHANS_BELOW_ONE_KEY: usize = 512;
+const UNATTACHED_BELOW_ONE_KEY: usize = 512;
 /// And how many of one signer's a device may take in all, if it holds no enrollments of their keys.
-const ORPHANS_BY_ONE_SIGNER: usize = 256;
-const ORPHANS_BY_UNKNOWN_SIGNERS: usize = 1024;
+const UNATTACHED_BY_ONE_SIGNER: usize = 256;
+const UNATTACHED_BY_UNKNOWN_SIGNERS: usize = 1024;
 
 /// The side nearer to the carrier, and the other.
 pub const GIVER: usize = 0;
@@ -50,7 +50,7 @@ pub struct MeetingRecord {
     /// For each side, the keys that the other asked about or sent enrollments of, unprompted, before it got their
     /// revocations.
     pub named_to: [Named; 2],
-    /// For each side, the keys that the other offered as orphans before it sent their revocations.
+    /// For each side, the keys that the other offered as unattached revocations before it sent their revocations.
     pub offered_to: [Named; 2],
     /// The keys that the taker called trusted, during the meeting or at its end.
     pub called_trusted: BTreeSet<Key>,
@@ -77,7 +77,7 @@ pub enum Objective {
     /// How many more round trips those take than with no flood, when every device has revoked every thief.
     SlowdownOnceRevoked,
     /// Facts that crossed although a side knew them to be cut off, and revocations of keys that were not trusted,
-    /// but for orphans within their bounds.
+    /// but for unattached revocations within their bounds.
     CutOffFacts,
     /// Meetings in which a device called a key trusted that its only witness knew not to be.
     WrongYes,
@@ -347,7 +347,7 @@ fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
     let revoked_by = |fact: &Fact| fact.revoked_key().filter(|_| all.holds(fact));
     let mut revoked: [HashSet<Key>; 2] =
         hop.held.each_ref().map(|held| held.iter().filter_map(revoked_by).collect());
-    let (mut count, mut orphans) = (0, [Vec::new(), Vec::new()]);
+    let (mut count, mut unattached) = (0, [Vec::new(), Vec::new()]);
     for meeting in &hop.meetings {
         for (receiver, arrivals) in
             meeting.arrivals.iter().enumerate().filter(|(_, arrivals)| !arrivals.is_empty())
@@ -357,29 +357,29 @@ fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
             let sender = 1 - receiver;
             let not_to_send = crossing.forbidden_to_holder_of(&revoked[sender], &meeting.named_to[sender]);
             let not_to_take = crossing.forbidden_to_holder_of(&revoked[receiver], &Named::default());
-            let is_orphan = |fact: &&Fact| {
+            let is_unattached = |fact: &&Fact| {
                 let key = fact.as_revocation().map(|revocation| revocation.key);
                 key.is_some_and(|key| {
                     meeting.offered_to[receiver].contains(key) && !revoked[receiver].contains(&key)
                 })
             };
             let forbidden: HashSet<FactId> = not_to_send.into_iter().chain(not_to_take).collect();
-            let offered = arrived.iter().copied().filter(is_orphan).unique_by(|fact| fact.revoked_key());
+            let offered = arrived.iter().copied().filter(is_unattached).unique_by(|fact| fact.revoked_key());
             let offered = offered.filter(|fact| forbidden.contains(&fact.id())).collect_vec();
             count += forbidden.len() - offered.len() + beyond_one_meeting(hop, sender, &offered);
-            orphans[receiver].extend(offered);
+            unattached[receiver].extend(offered);
         }
         for (revoked, arrivals) in revoked.iter_mut().zip(&meeting.arrivals) {
             revoked.extend(arrivals.iter().filter_map(|(_, fact)| revoked_by(fact)));
         }
     }
-    count + [GIVER, TAKER].iter().map(|side| beyond_the_room(hop, *side, &orphans[*side])).sum::<usize>()
+    count + [GIVER, TAKER].iter().map(|side| beyond_the_room(hop, *side, &unattached[*side])).sum::<usize>()
 }
 
 /// How many of the unattached revocations that `sender` gave in one meeting were too many, by where it knew them to
 /// lie.
-fn beyond_one_meeting(hop: &Hop, sender: usize, orphans: &[&Fact]) -> usize {
-    if orphans.len() <= ORPHANS_BELOW_ONE_KEY {
+fn beyond_one_meeting(hop: &Hop, sender: usize, unattached: &[&Fact]) -> usize {
+    if unattached.len() <= UNATTACHED_BELOW_ONE_KEY {
         return 0;
     }
     let known = model_of(ever_held(hop, sender));
@@ -390,9 +390,10 @@ fn beyond_one_meeting(hop: &Hop, sender: usize, orphans: &[&Fact]) -> usize {
         let cut = above.iter().position(|key| known.revoked.contains(key));
         Some(above[..cut.map_or(above.len(), |cut| cut + 1)].to_vec())
     };
-    let most = |group: Option<Vec<Key>>| group.map_or(ORPHANS_BY_UNKNOWN_SIGNERS, |_| ORPHANS_BELOW_ONE_KEY);
+    let most =
+        |group: Option<Vec<Key>>| group.map_or(UNATTACHED_BY_UNKNOWN_SIGNERS, |_| UNATTACHED_BELOW_ONE_KEY);
     let paid: HashSet<Key> = hop.held[1 - sender].iter().filter_map(enrolled_key).collect();
-    let unpaid = orphans.iter().filter(|fact| fact.revoked_key().is_none_or(|key| !paid.contains(&key)));
+    let unpaid = unattached.iter().filter(|fact| fact.revoked_key().is_none_or(|key| !paid.contains(&key)));
     unpaid.counts_by(group).into_iter().map(|(group, count)| count.saturating_sub(most(group))).sum()
 }
 
@@ -402,12 +403,13 @@ fn ever_held(hop: &Hop, side: usize) -> impl Iterator<Item = &Fact> {
 }
 
 /// How many of all the unattached revocations that one side took had no room there.
-fn beyond_the_room(hop: &Hop, side: usize, orphans: &[&Fact]) -> usize {
+fn beyond_the_room(hop: &Hop, side: usize, unattached: &[&Fact]) -> usize {
     let facts = ever_held(hop, side);
     let known: HashSet<Key> =
         facts.flat_map(|fact| [enrolled_key(fact), fact.via().map(|_| fact.author())]).flatten().collect();
-    let unpaid = orphans.iter().filter(|fact| fact.revoked_key().is_some_and(|key| !known.contains(&key)));
-    let room = |signer: Option<&Key>| signer.map_or(ORPHANS_BY_UNKNOWN_SIGNERS, |_| ORPHANS_BY_ONE_SIGNER);
+    let unpaid = unattached.iter().filter(|fact| fact.revoked_key().is_some_and(|key| !known.contains(&key)));
+    let room =
+        |signer: Option<&Key>| signer.map_or(UNATTACHED_BY_UNKNOWN_SIGNERS, |_| UNATTACHED_BY_ONE_SIGNER);
     let by_signer = unpaid.counts_by(|fact| known.get(&fact.author()));
     by_signer.into_iter().map(|(signer, count)| count.saturating_sub(room(signer))).sum()
 }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{Channel, Message, NewsMessage, OrphanMessage};
+use meetsync::meeting::wire::{Channel, Message, NewsMessage, UnattachedMessage};
 
 use crate::world::{HeardPages, Registry};
 
@@ -67,18 +67,18 @@ impl Tap {
             match message {
                 Message::Probe(keys) | Message::News(NewsMessage::Want(keys)) => self.named.0.extend(keys.0),
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
-                Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
+                Message::Unattached(UnattachedMessage::Names { keys, chosen, further, .. }) => {
                     let tags =
                         Vec::from_iter(chosen.0.into_iter().chain(further.0.iter().map(|(tag, _)| *tag)));
                     self.offered.0.extend(keys.0.iter().map(|(key, _)| key));
                     self.offered.0.extend(self.paged.offered(self.channel.salt(), &tags));
                 }
-                Message::Orphans(OrphanMessage::Page { signers, keys }) => {
+                Message::Unattached(UnattachedMessage::Page { signers, keys }) => {
                     self.offered.0.extend(keys.0.iter().map(|(key, _)| key));
                     self.paged.note(&signers.0, &keys.0);
                 }
-                Message::Orphans(OrphanMessage::Want(keys)) => self.wanted.0.extend(keys.0),
-                Message::Orphans(OrphanMessage::Found { keys, .. }) => self.offered.0.extend(keys.0),
+                Message::Unattached(UnattachedMessage::Want(keys)) => self.wanted.0.extend(keys.0),
+                Message::Unattached(UnattachedMessage::Found { keys, .. }) => self.offered.0.extend(keys.0),
                 Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {
                     self.pieces.extend(bytes);

@@ -26,7 +26,7 @@ pub struct Registry {
 pub struct Destroyed {
     pub facts: BTreeSet<FactId>,
     /// Those of the facts whose own bytes are intact.
-    pub orphans: BTreeSet<FactId>,
+    pub unattached: BTreeSet<FactId>,
     /// The positions by which other records refer to theirs.
     pub anchors: BTreeSet<Position>,
 }
@@ -104,7 +104,7 @@ impl Registry {
             if is_readable.is_none_or(|is_readable| record.is_readable && !is_readable) {
                 destroyed.facts.insert(record.fact.id());
                 destroyed.anchors.insert(record.anchor);
-                destroyed.orphans.extend(is_readable.map(|_| record.fact.id()));
+                destroyed.unattached.extend(is_readable.map(|_| record.fact.id()));
             }
         }
         destroyed
@@ -112,15 +112,15 @@ impl Registry {
 
     /// The records that cannot be read for lack of those at `anchors`. A device may write one before it finds the
     /// damage.
-    pub fn orphans(&self, image: &Image, anchors: &BTreeSet<Position>) -> Destroyed {
-        let mut orphans = Destroyed::default();
+    pub fn unattached(&self, image: &Image, anchors: &BTreeSet<Position>) -> Destroyed {
+        let mut unattached = Destroyed::default();
         for record in Log::of(image, Some(self)).records().iter().filter(|record| !record.is_readable) {
-            if record.rests_on.iter().any(|at| anchors.contains(at) || orphans.anchors.contains(at)) {
-                orphans.facts.insert(record.fact.id());
-                orphans.anchors.insert(record.anchor);
+            if record.rests_on.iter().any(|at| anchors.contains(at) || unattached.anchors.contains(at)) {
+                unattached.facts.insert(record.fact.id());
+                unattached.anchors.insert(record.anchor);
             }
         }
-        orphans
+        unattached
     }
 }
 

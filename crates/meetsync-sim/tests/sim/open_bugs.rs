@@ -13,7 +13,7 @@ fn assert_no_seed_shows(bug: OpenBug) {
 #[test]
 #[should_panic(expected = "broken by bug 2602")] // Known issue: bug 2602.
 fn witnesses_of_one_branch_need_no_operator() {
-    assert_no_seed_shows(OpenBug::NoSecondWord);
+    assert_no_seed_shows(OpenBug::NoIndependentWitness);
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn nor_in_100_seeds_with_new_and_partial_devices() {
 }
 
 #[test]
-fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
+fn nor_in_300_seeds_whose_faults_aim_at_the_wal() {
     let runs: Vec<_> = (0..300).into_par_iter().map(|seed| run_with(seed, Damage::AtHome, false)).collect();
     for (seed, run) in runs.iter().enumerate() {
         assert_eq!(
@@ -180,7 +180,7 @@ fn a_recording_may_bring_all_five_revocations_of_its_announcement() {
 
 /// The operator adds an admin's enrollment during a meeting, and the witness then sends one below it.
 #[test]
-fn a_witness_that_has_shown_a_key_is_a_second_word_on_those_above_it() {
+fn a_witness_that_has_shown_a_key_is_an_independent_witness_on_those_above_it() {
     assert_eq!(run(91_001_451, false).verdict, Ok(()));
 }
 
@@ -239,7 +239,7 @@ fn an_answer_about_a_roster_does_not_lapse_as_unconfirmed() {
 }
 
 #[test]
-fn a_device_that_falls_back_on_its_second_sponsor_may_want_a_second_word_on_its_first_root() {
+fn a_device_that_falls_back_on_its_second_sponsor_may_want_an_independent_witness_on_its_first_root() {
     assert_eq!(run_with(7_202_153, Damage::Widened, false).verdict, Ok(()));
 }
 
@@ -250,7 +250,7 @@ fn an_answer_outlasts_the_peers_full_disk() {
 
 // A change of the library can make this pass, by sending the run another way. That is no fix.
 #[test]
-fn naming_orphans_takes_few_reads() {
+fn naming_unattached_revocations_takes_few_reads() {
     assert_eq!(run(351_007_300, false).verdict, Ok(()));
 }
 

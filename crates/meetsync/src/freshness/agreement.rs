@@ -31,11 +31,11 @@ pub struct Agreement {
     pub shown: RangeSet<Position>,
     /// Where the log ended when the last of these spans was agreed, or later.
     pub log_end: Position,
-    /// Whether nothing is left but subtrees that are full. The orphans have crossed too.
+    /// Whether nothing is left but subtrees that are full. The unattached revocations have crossed too.
     pub is_exhaustive: bool,
-    /// Whether the witness's orphans have crossed. Only a briefing asks, so it is not kept across a restart.
+    /// Whether the witness's unattached revocations have crossed. Only a briefing asks, so it is not kept across a restart.
     #[serde(skip)]
-    pub has_orphans: bool,
+    pub has_unattached: bool,
     /// Whether every fact of the witness has crossed that both keep, outside full subtrees. Only the gap asks.
     #[serde(skip)]
     pub has_all_of_witness: bool,

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::Agreement;
 use super::CalledRevoked;
-use super::team_words::TeamWords;
+use super::team_agreements::TeamAgreements;
 use crate::Caps;
 use crate::fact::Scope;
 use crate::fair_queue::cap_spans;
@@ -23,17 +23,17 @@ use crate::trust::Trust;
 #[derive(Clone, Default)]
 pub(crate) struct Agreements {
     caps: Caps,
-    /// How long an agreement counts. After that it is kept only as a second word.
+    /// How long an agreement counts. After that it is kept only as an independent witness.
     period: Duration,
     /// When anything was last agreed, whatever has become of that witness since.
     pub last: Option<(Generation, Duration)>,
     /// Newest first. Each meeting has its own, so that an older one stands if a later witness is revoked.
     pub kept: Arc<Vec<Arc<Agreement>>>,
-    pub team_words: TeamWords,
+    pub team_agreements: TeamAgreements,
     /// For each running meeting with an agreement, the subtrees that have since been found full elsewhere.
     /// The meeting does not know of them, so they are removed from each update of its agreement.
     found_full: Arc<HashMap<u64, SubtreeSet>>,
-    /// The meetings whose agreements a refusal has ended. Like expired ones, they still count as a second word.
+    /// The meetings whose agreements a refusal has ended. Like expired ones, they still count as an independent witness.
     pub ended: Arc<Vec<u64>>,
     /// Whether a peer has refused this device since the start, for a fall that the facts bear out.
     pub was_refused: bool,
@@ -61,7 +61,7 @@ impl Agreements {
         // Beyond that it gets more room, since it needs several witnesses.
         let most = usual.agreed_spans.div_ceil(usual.kept_spans);
         self.caps.agreements = usual.agreements.div_ceil(times.min(most));
-        self.caps.team_word_bytes = usual.team_word_bytes / 16;
+        self.caps.team_agreement_bytes = usual.team_agreement_bytes / 16;
         self.caps.kept_spans = usual.kept_spans * times;
         self.caps.kept_span_bytes = usual.kept_span_bytes * times;
     }
@@ -107,7 +107,7 @@ impl Agreements {
         while kept.len() > self.caps.agreements {
             let evicted = kept.remove(least_needed(kept, self.period));
             if !self.ended.contains(&evicted.meeting) {
-                self.team_words.add(&evicted, self.period, self.caps.team_word_bytes);
+                self.team_agreements.add(&evicted, self.period, self.caps.team_agreement_bytes);
             }
         }
         debug_assert!(
@@ -132,9 +132,9 @@ impl Agreements {
         has_all
     }
 
-    /// For one question about `scopes`: the same, with their team words among the others. `None` if there are none.
-    pub fn with_words_about(&self, scopes: &[Scope]) -> Option<Self> {
-        let mut words = scopes.iter().flat_map(|scope| self.team_words.about(scope)).peekable();
+    /// For one question about `scopes`: the same, with their team agreements among the others. `None` if there are none.
+    pub fn with_key_histories_about(&self, scopes: &[Scope]) -> Option<Self> {
+        let mut words = scopes.iter().flat_map(|scope| self.team_agreements.about(scope)).peekable();
         words.peek()?;
         let all = self.kept.iter().cloned().chain(words).unique_by(Arc::as_ptr);
         let kept = all.sorted_by_key(|one| std::cmp::Reverse(one.as_of)).collect();
@@ -153,16 +153,16 @@ impl Agreements {
     }
 
     /// Called when a meeting is over. Its peer can no longer retract anything, so older agreements that it
-    /// covers are dropped. One stays if the peer has since come to repeat a further key, on which it may be the second word.
+    /// covers are dropped. One stays if the peer has since come to repeat a further key, on which it may be the independent witness.
     pub fn conclude(&mut self, meeting: u64) {
         Arc::make_mut(&mut self.found_full).remove(&meeting);
-        let all = self.kept.iter().chain(self.team_words.all());
+        let all = self.kept.iter().chain(self.team_agreements.all());
         for new in all.filter(|agreement| agreement.meeting == meeting).cloned().collect_vec() {
             let is_covered =
                 |old: &Agreement| new.replaces(old) && new.sources().all(|key| old.sources().contains(key));
             let stays = |old: &Agreement| old.meeting == meeting || old.as_of > new.as_of || !is_covered(old);
             Arc::make_mut(&mut self.kept).retain(|old| stays(old));
-            self.team_words.retain(stays);
+            self.team_agreements.retain(stays);
         }
     }
 
@@ -173,7 +173,7 @@ impl Agreements {
 
     /// Ends the agreements of the meetings that had begun at `time`, also of those that are still running.
     pub fn end_up_to(&mut self, time: Duration) {
-        self.team_words.retain(|word| word.as_of > time);
+        self.team_agreements.retain(|word| word.as_of > time);
         let ended = self.kept.iter().filter(|kept| kept.as_of <= time || self.ended.contains(&kept.meeting));
         self.ended = Arc::new(ended.map(|kept| kept.meeting).collect());
     }
@@ -198,7 +198,7 @@ impl Agreements {
         };
         let affected = Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement));
         affected.map(Arc::make_mut).for_each(narrow);
-        self.team_words.withdraw(&below, is_affected, narrow);
+        self.team_agreements.withdraw(&below, is_affected, narrow);
     }
 }
 
@@ -231,7 +231,7 @@ impl Agreement {
         self.spans.gaps(&address::everything()).next().is_none()
     }
 
-    /// Whether the orphans have crossed too. Only then is its meeting called complete.
+    /// Whether the unattached revocations have crossed too. Only then is its meeting called complete.
     pub(crate) fn is_whole(&self) -> bool {
         self.is_exhaustive && self.is_complete()
     }
@@ -292,7 +292,7 @@ mod tests {
             full_at_witness: Vec::new(),
             lacked_by_witness: Vec::new(),
             heads: Default::default(),
-            has_orphans: false,
+            has_unattached: false,
             has_all_of_witness: false,
         }
     }
@@ -337,7 +337,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_was_cut_among_the_orphans_pushes_out_no_whole_one() {
+    fn one_that_was_cut_among_the_unattached_revocations_pushes_out_no_whole_one() {
         let whole = |witness: &[u8], second| Agreement { is_exhaustive: true, ..complete(witness, second) };
         assert_eq!(seconds_kept([whole(&[1], 1), complete(&[1], 2)]), [2, 1]);
         assert_eq!(seconds_kept([whole(&[1], 1), complete(&[1], 2), whole(&[1], 3)]), [3]);
@@ -450,8 +450,8 @@ mod tests {
         }
     }
 
-    fn words_about(agreements: &Agreements, number: u64) -> Vec<Arc<Agreement>> {
-        let all = agreements.with_words_about(&[team(number)]).unwrap_or_else(|| agreements.clone());
+    fn key_histories_about(agreements: &Agreements, number: u64) -> Vec<Arc<Agreement>> {
+        let all = agreements.with_key_histories_about(&[team(number)]).unwrap_or_else(|| agreements.clone());
         assert!(
             all.kept.len() <= Caps::default().agreements + 1
                 && all.kept.is_sorted_by(|a, b| a.as_of >= b.as_of)
@@ -460,26 +460,26 @@ mod tests {
     }
 
     #[test]
-    fn a_thief_who_claims_many_scopes_pushes_out_only_its_own_team_words() {
+    fn a_thief_who_claims_many_scopes_pushes_out_only_its_own_team_agreements() {
         let mut agreements =
-            Agreements::new(Caps { team_word_bytes: 1 << 20, ..Caps::default() }, Duration::MAX);
+            Agreements::new(Caps { team_agreement_bytes: 1 << 20, ..Caps::default() }, Duration::MAX);
         (0..2000).for_each(|number| agreements.record(word(if number < 300 { 1 } else { 2 }, number)));
-        let stays = |number: &u64| !words_about(&agreements, *number).is_empty();
+        let stays = |number: &u64| !key_histories_about(&agreements, *number).is_empty();
         assert!((0..300).all(|number| stays(&number)) && (300..2000).filter(stays).count() < 700);
     }
 
     #[test]
-    fn a_team_word_is_narrowed_and_ended_like_any_agreement() {
+    fn a_team_agreement_is_narrowed_and_ended_like_any_agreement() {
         let mut agreements = recorded((0..200).map(|number| word(1, number)));
-        assert!((0..200).all(|number| words_about(&agreements, number)[0].is_complete()));
+        assert!((0..200).all(|number| key_histories_about(&agreements, number)[0].is_complete()));
         agreements.note_full(&chain(&[1, 2]), None);
-        assert!((0..200).all(|number| !words_about(&agreements, number)[0].is_complete()));
+        assert!((0..200).all(|number| !key_histories_about(&agreements, number)[0].is_complete()));
 
         agreements.end_up_to(Duration::from_millis(199));
         (200..400).for_each(|number| agreements.record(word(1, number)));
         agreements.end_up_to(Duration::ZERO);
         let is_over = |one: &Arc<Agreement>| agreements.ended.contains(&one.meeting);
-        assert!((0..200).all(|number| words_about(&agreements, number).iter().all(is_over)));
+        assert!((0..200).all(|number| key_histories_about(&agreements, number).iter().all(is_over)));
     }
 
     #[test]
@@ -503,7 +503,7 @@ mod tests {
         use crate::fact::Role;
         let chain = Subtree::from_iter([Key([2; 32])]);
         for role in [Role::Device, Role::Subkey] {
-            let both = [Tier::of_mark(role), Tier::of_enrollment(role)]
+            let both = [Tier::of_marker(role), Tier::of_enrollment(role)]
                 .map(|tier| tier.slot(&chain, role, &Key([3; 32])));
             let (needed, slot) = (both.iter().cloned().collect(), &both[1]);
             let alone = agreement(&[1], 0, [slot.clone()]);

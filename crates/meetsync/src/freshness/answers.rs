@@ -113,7 +113,7 @@ impl AnswerContext<'_> {
         let declined = top.map(|key| Staleness::RevocationDeclined { key: *key });
         let unconfirmed = |key: &Key| Staleness::Unconfirmed { branch: *key };
         Ok(declined
-            .or(self.doubted.first().map(unconfirmed))
+            .or(self.unconfirmed_keys.first().map(unconfirmed))
             .or(self.support_for_all_kept()?.err())
             .or(self.awaited(|fact| Ok(!fact.is_lasting() && !fact.is_outdated(&self.trust)?))?)
             .or(self.facts_missed())

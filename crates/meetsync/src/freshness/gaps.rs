@@ -60,7 +60,7 @@ impl AnswerContext<'_> {
         let mut support =
             self.with_room(Some(subject), self.support_by_witnesses_with_room(subject, find)?)?;
         if let Subject::Team(team, lowest) = subject {
-            support = self.with_second_word_on_admins(team, lowest, support)?;
+            support = self.with_independent_witness_on_admins(team, lowest, support)?;
         }
         let awaited = self.awaited(|fact| subject.includes_awaited(self.trust.view(), fact))?;
         Ok(support.and_then(|index| awaited.or(self.facts_missed()).map_or(Ok(index), Err)))

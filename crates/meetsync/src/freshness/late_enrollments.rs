@@ -168,7 +168,7 @@ impl Agreement {
     fn covers_slot(&self, link: &EnrollmentLink) -> bool {
         let (key, role) = (&link.enrollment().key, link.enrollment().role);
         let slots =
-            [Tier::of_mark(role), Tier::of_enrollment(role)].map(|tier| tier.slot(&link.chain, role, key));
+            [Tier::of_marker(role), Tier::of_enrollment(role)].map(|tier| tier.slot(&link.chain, role, key));
         slots.iter().all(|slot| self.spans.gaps(slot).next().is_none())
     }
 }

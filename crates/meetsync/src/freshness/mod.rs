@@ -3,7 +3,7 @@
 //!
 //! 1. `condition`: some reasons refuse every question. Only a device with none gets an [`AnswerContext`].
 //! 2. `support`: finds the `agreements` that one answer would rest on, and `heads` adds those that stand in for a
-//!    team's rosters. `late_enrollments` and `second_word` take away those whose witness cannot speak for that answer.
+//!    team's rosters. `late_enrollments` and `independent_witness` take away those whose witness cannot speak for that answer.
 //! 3. `answers`: **every yes, in every interface, comes from its function `answer`,** which needs such support.
 //! 4. `news`: adds the date of the bulletin that clears the key, and refuses if that is older than was demanded.
 //!
@@ -17,12 +17,12 @@ mod condition;
 mod gaps;
 mod heads;
 mod hearsay;
+mod independent_witness;
 mod late_enrollments;
 mod news;
-mod second_word;
 mod staleness;
 mod support;
-mod team_words;
+mod team_agreements;
 mod uncompared;
 
 use std::sync::Arc;
@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use crate::fact::{Date, Key};
 use crate::ingest::Ledger;
-use crate::revocations::{Ahead, Doubts};
+use crate::revocations::{Ahead, UnstoredRevocations};
 use crate::store::{StoreError, Subtree};
 use crate::trust::Trust;
 pub use agreement::{Agreement, CoveredHeads};
@@ -61,7 +61,7 @@ pub(crate) struct AnswerContext<'a> {
     /// The greatest age of the bulletin behind a yes, if one is demanded.
     pub news_within: Option<Duration>,
     /// The keys that are unconfirmed, since the store lost its past.
-    pub doubted: Subtree,
+    pub unconfirmed_keys: Subtree,
     /// While the store may be an old image: the keys that have had no independent witness.
     pub suspects: Vec<Key>,
     /// The store has only a snapshot or a bundle in place of its past, and no independent witness yet.
@@ -69,7 +69,7 @@ pub(crate) struct AnswerContext<'a> {
     /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
     pub is_only_briefed: bool,
     /// The keys whose revocations are unstored, and those whose revocations are `ahead` of their commit.
-    pub declined: Doubts,
+    pub declined: UnstoredRevocations,
     pub ahead: Ahead,
     pub ledger: &'a Ledger,
 }

@@ -12,9 +12,9 @@ use crate::store::{BulletinContents, Subtree, in_fair_order};
 use crate::trust::Grant;
 
 /// Unattached revocations get one place in this many of a bulletin's, since any thief can make them.
-const ORPHANS_SHARE: usize = 16;
+const UNATTACHED_SHARE: usize = 16;
 /// Enough for those revocations, even if each has many cosignatures.
-const ORPHAN_BYTES: usize = 512 << 10;
+const UNATTACHED_BYTES: usize = 512 << 10;
 
 impl AnswerContext<'_> {
     /// Adds the date to a `yes` by one of `grants`, or takes the yes back if that is older than was demanded.
@@ -61,7 +61,11 @@ impl AnswerContext<'_> {
     /// The keys that a bulletin under the chain `signer` must list, and the chains that it may vouch for. `None` while the device may lack some.
     pub fn listing(&self, signer: &Subtree) -> Result<Option<BulletinContents>, NoAnswer> {
         let view = self.trust.view();
-        if self.has_lost_past || self.is_only_briefed || !self.doubted.is_empty() || !view.has_all_marks() {
+        if self.has_lost_past
+            || self.is_only_briefed
+            || !self.unconfirmed_keys.is_empty()
+            || !view.has_all_markers()
+        {
             return Ok(None);
         }
         // The revocations that found no room have no markers.
@@ -78,12 +82,13 @@ impl AnswerContext<'_> {
         }
         // The key of an unattached revocation may have a live enrollment below `signer` that only other devices hold.
         let room = view.caps().bulletin_keys;
-        let orphans = self.ledger.orphans_to_carry(ORPHAN_BYTES)?;
-        let keys = Vec::from_iter(orphans.iter().filter_map(Fact::revoked_key).take(room / ORPHANS_SHARE));
-        let further = self.orphans_of_live_admins(signer)?;
+        let unattached = self.ledger.unattached_to_carry(UNATTACHED_BYTES)?;
+        let keys =
+            Vec::from_iter(unattached.iter().filter_map(Fact::revoked_key).take(room / UNATTACHED_SHARE));
+        let further = self.unattached_of_live_admins(signer)?;
         // A key that has been enrolled meanwhile is among the markers of a later view.
         let view = self.ledger.store().view()?;
-        if !view.has_all_marks() {
+        if !view.has_all_markers() {
             return Ok(None);
         }
         let mut listing = view.revoked_members_below(signer, room - keys.len())?;
@@ -100,9 +105,9 @@ impl AnswerContext<'_> {
     /// The keys of the unattached revocations that a trusted admin has signed, at, above or below the chain `signer`,
     /// shared down the tree. That admin's thief could make this bulletin just as long by revoking keys that she has
     /// enrolled, and only until she is revoked.
-    fn orphans_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
+    fn unattached_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
         let mut placed = Vec::new();
-        for (author, keys) in self.ledger.orphans_by_signer()? {
+        for (author, keys) in self.ledger.unattached_by_signer()? {
             let grants = self.trust.live_grants(&author)?;
             let mut chains = grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree);
             if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain))

@@ -58,7 +58,7 @@ impl AnswerContext<'_> {
             support => support,
         };
         let support = self.unless_called_revoked(grant, support);
-        let support = self.with_second_word(grant, self.with_chain_shown(&grant.id, support)?)?;
+        let support = self.with_independent_witness(grant, self.with_chain_shown(&grant.id, support)?)?;
         let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }
@@ -369,7 +369,7 @@ impl AnswerContext<'_> {
         self.with_room(None, self.complete_agreement()?)
     }
 
-    /// The newest valid one on all that the device keeps, after which the orphans have crossed too.
+    /// The newest valid one on all that the device keeps, after which the unattached revocations have crossed too.
     pub fn complete_agreement(&self) -> Result<Support, NoAnswer> {
         let kept = self.kept()?;
         let is_whole = |agreement: &Agreement| agreement.is_exhaustive && agreement.covers(&kept);

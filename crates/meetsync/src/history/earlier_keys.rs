@@ -1,4 +1,4 @@
-//! Which keys a device had before its present one, according to the [key histories](crate::fact::word) that their
+//! Which keys a device had before its present one, according to the [key histories](crate::fact::key_history) that their
 //! sponsors have signed.
 
 use std::collections::HashMap;
@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use itertools::Itertools;
 
 use super::{Absence, Findings, Gap, Holdings};
+use crate::fact::key_history::{DIRECT_KIND, KeyHistory};
 use crate::fact::trail::{Step, Trail};
-use crate::fact::word::{DIRECT_KIND, Word};
 use crate::fact::{Body, Key, KeyUse, Role, Scope};
 use crate::store::{Position, Result, Subtree, View, in_fair_order};
 use crate::trust::Trust;
@@ -31,7 +31,7 @@ pub struct EarlierKey {
     pub was_admin: bool,
 }
 
-impl Word {
+impl KeyHistory {
     /// Where the first key histories by the last key of `sponsor` lie in the log, in the order in which they came.
     pub fn positions(view: &View, sponsor: &Subtree) -> Result<Vec<Position>> {
         Self::some_positions(view, sponsor, MAX_READ_EACH)
@@ -72,7 +72,7 @@ impl Word {
 
 /// What searches in one view share, so that they read and verify nothing twice.
 #[derive(Default)]
-pub(crate) struct WordIndex {
+pub(crate) struct KeyHistoryIndex {
     /// Where each signer's key histories lie, each with the first bytes of the key that it is about.
     words: HashMap<Subtree, Vec<([u8; 8], Position)>>,
     /// A thief can give thousands of keys the same earlier one.
@@ -87,14 +87,14 @@ struct Said {
     others: Absence,
 }
 
-impl WordIndex {
+impl KeyHistoryIndex {
     /// Where those key histories of `signer` lie that may be about `key`, and how many histories it has signed in all.
     fn find(&mut self, view: &View, signer: &Subtree, key: &Key) -> Result<(Vec<Position>, usize)> {
         let start = |key: &Key| std::array::from_fn(|at| key.0[at]);
         if !self.words.contains_key(signer) {
             let mut words = Vec::new();
-            for at in Word::positions(view, signer)? {
-                let word = Word::read(view.read(at)?.fact.body());
+            for at in KeyHistory::positions(view, signer)? {
+                let word = KeyHistory::read(view.read(at)?.fact.body());
                 words.push((word.map_or([0; 8], |word| start(&word.new_key())), at));
             }
             self.words.insert(signer.clone(), words);
@@ -110,11 +110,11 @@ impl Trust<'_> {
     pub(crate) fn earlier_keys(
         &self,
         held: &Holdings,
-        index: &mut WordIndex,
+        index: &mut KeyHistoryIndex,
         key: &Key,
     ) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
-        let (mut next, mut others) = (0, self.words_on(held, key)?);
+        let (mut next, mut others) = (0, self.key_histories_of(held, key)?);
         // A cut-off key's enrollment may be missing, together with its key history.
         if self.grants(key)?.is_empty() && self.may_lack_cut_off(&Scope::ALL)? {
             others = Err(Gap::CutOff);
@@ -144,12 +144,15 @@ impl Trust<'_> {
         Ok(Findings { found: found.split_off(1), others })
     }
 
-    fn said_of(&self, held: &Holdings, index: &mut WordIndex, key: Key) -> Result<Said> {
+    fn said_of(&self, held: &Holdings, index: &mut KeyHistoryIndex, key: Key) -> Result<Said> {
         // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
         let sponsors = self.grants(&key)?.into_iter().map(|grant| grant.chain);
         let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
-        let others =
-            if sponsors.len() > MAX_SPONSORS { Err(Gap::TooMuchToRead) } else { self.words_on(held, &key)? };
+        let others = if sponsors.len() > MAX_SPONSORS {
+            Err(Gap::TooMuchToRead)
+        } else {
+            self.key_histories_of(held, &key)?
+        };
         let mut said = Said { is_enrolled: !sponsors.is_empty(), earlier: Vec::new(), others };
         let mut signers = in_fair_order(sponsors, 1, |chain| (chain, 1));
         signers.truncate(MAX_SPONSORS);
@@ -169,7 +172,7 @@ impl Trust<'_> {
 
     /// Whether the store holds the key histories signed by `key` and by all its sponsors. An unknown key may be a
     /// subkey in any scope.
-    fn words_on(&self, held: &Holdings, key: &Key) -> Result<Absence> {
+    fn key_histories_of(&self, held: &Holdings, key: &Key) -> Result<Absence> {
         let mut absence = held.within(&Scope::ALL);
         if absence == Err(Gap::NotKept) {
             let own = self.grants(key)?;
@@ -189,7 +192,7 @@ impl Trust<'_> {
     pub(crate) fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
         for at in words {
-            if let Some(word) = Word::read(self.view().read(at)?.fact.body())
+            if let Some(word) = KeyHistory::read(self.view().read(at)?.fact.body())
                 && word.new_key() == new
                 && !kinds.contains(&std::mem::discriminant(&word))
             {

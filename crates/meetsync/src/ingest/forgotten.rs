@@ -10,11 +10,11 @@ use crate::trust::Trust;
 
 impl Ledger {
     /// Records that the store has caught up, except for the unconfirmed keys.
-    pub fn mark_caught_up(&self, trust: &Trust, doubted: Option<Subtree>) -> Result<()> {
+    pub fn mark_caught_up(&self, trust: &Trust, unconfirmed_keys: Option<Subtree>) -> Result<()> {
         if !self.await_forgotten_rosters(trust)? {
             return Err(std::io::Error::other("could not save which rosters it has lost").into());
         }
-        self.seals().mark_caught_up(self.store(), trust.view(), doubted)?;
+        self.stamps().mark_caught_up(self.store(), trust.view(), unconfirmed_keys)?;
         self.store().note_rosters_checked();
         Ok(())
     }

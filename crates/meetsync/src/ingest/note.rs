@@ -164,9 +164,9 @@ impl Ledger {
     }
 
     fn void_stamp(&self, stamp: &Stamp) {
-        let before = self.seals().identities();
-        self.seals().renew(self.store());
-        if before.zip(self.seals().identities()).is_none_or(|(before, after)| before == after)
+        let before = self.stamps().identities();
+        self.stamps().renew(self.store());
+        if before.zip(self.stamps().identities()).is_none_or(|(before, after)| before == after)
             && let Err(error) = self.options.clock.expire(stamp)
         {
             tracing::debug!(%error, "could not void the note at rest without a disk");

@@ -22,7 +22,7 @@ pub struct Conclusions {
 
 impl Meeting {
     pub(crate) fn has_agreed_on_revoked_members(&self) -> bool {
-        let all = Tier::of_mark(Role::Device).span();
+        let all = Tier::of_marker(Role::Device).span();
         self.common.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
     }
 }
@@ -41,23 +41,23 @@ impl Conclusions {
         findings: &mut MeetingFindings,
     ) {
         let (progress, owes_facts) =
-            (exchange.progress(), exchange.owes_late_facts() || exchange.owes_orphans());
+            (exchange.progress(), exchange.owes_late_facts() || exchange.owes_unattached());
         let owes = owes_facts || exchange.is_surveying() || exchange.heads().are_owed();
-        let has_swapped_orphans = exchange.has_swapped_orphans();
-        let may_lack_orphans = exchange.may_lack_orphans();
+        let has_swapped_unattached = exchange.has_swapped_unattached();
+        let may_lack_unattached = exchange.may_lack_unattached();
         let speaks_for_all = exchange.has_every_revocation_of_peer();
-        let has_orphans = exchange.has_peers_orphans();
+        let has_unattached = exchange.has_peers_unattached();
         let changes = 16
             * (progress.changes
                 + exchange.shown().changes
                 + exchange.heads().changes()
                 + u64::from(speaks_for_all))
-            + 8 * u64::from(has_orphans)
+            + 8 * u64::from(has_unattached)
             + 4 * u64::from(owes_facts)
-            + 2 * u64::from(may_lack_orphans)
-            + u64::from(has_swapped_orphans);
+            + 2 * u64::from(may_lack_unattached)
+            + u64::from(has_swapped_unattached);
         if std::mem::replace(&mut self.seen, (changes, owes)) != self.seen {
-            let unsettled = progress.unsettled().filter(|_| !owes && !may_lack_orphans);
+            let unsettled = progress.unsettled().filter(|_| !owes && !may_lack_unattached);
             (report.outcome, report.unsettled) = match unsettled {
                 Some(none) if none.is_empty() && !progress.is_limited() => (Outcome::Complete, none),
                 Some(subtrees) => (Outcome::Partial, subtrees),
@@ -69,7 +69,7 @@ impl Conclusions {
                 as_of: self.started,
                 generation: self.generation,
                 log_end: self.log_end,
-                marks: progress.agreed_in(&Tier::of_mark(Role::Device).span()),
+                marks: progress.agreed_in(&Tier::of_marker(Role::Device).span()),
             });
             let (spans, store) = (progress.vouched(), host.ledger.store());
             let mut full_at_witness = exchange.full_at_peer();
@@ -87,15 +87,15 @@ impl Conclusions {
                     false => exchange.shown().parts.clone(),
                 },
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
-                is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
-                has_orphans,
+                is_exhaustive: progress.is_exhaustive() && has_swapped_unattached,
+                has_unattached,
                 has_all_of_witness: progress.has_all_of_peer() && !exchange.heads().may_lack_any(),
                 full_at_witness,
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 heads: exchange.heads().covered(host, &exchange.full_at_peer()),
                 witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(host),
-                only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },
+                only_unvouched: if has_swapped_unattached { progress.only_unvouched() } else { Vec::new() },
             });
         }
     }

@@ -8,7 +8,7 @@ use super::{Brought, CutSearches, Failure, LastPeer, Result, SurveyPlaces};
 use crate::Caps;
 use crate::fact::Fact;
 use crate::freshness::Agreements;
-use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, OrphanOffer};
+use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, UnattachedOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
 
 /// What the device provides to a meeting for the length of one call.
@@ -68,13 +68,13 @@ impl Host<'_> {
         Ok(deliveries)
     }
 
-    /// For work on the orphans, which can take seconds, so that other meetings go on meanwhile.
+    /// For work on the unattached revocations, which can take seconds, so that other meetings go on meanwhile.
     pub(super) fn pause(&self) -> impl Fn() {
         || _ = self.share.yield_turn()
     }
 
-    pub(super) fn offered_orphans(&self) -> store::Result<Arc<OrphanOffer>> {
-        self.ledger.orphan_list.offer(self.ledger.store(), &self.pause())
+    pub(super) fn offered_unattached(&self) -> store::Result<Arc<UnattachedOffer>> {
+        self.ledger.unattached_list.offer(self.ledger.store(), &self.pause())
     }
 
     pub(super) fn dead_keys(&self, least: usize) -> store::Result<Arc<DeadKeys>> {
@@ -107,6 +107,6 @@ impl Host<'_> {
 
     /// Whether this device can be a witness for `view`.
     pub(super) fn vouches_for(&self, view: &View) -> bool {
-        self.ledger.store().is_confirmed() && view.has_all_marks()
+        self.ledger.store().is_confirmed() && view.has_all_markers()
     }
 }

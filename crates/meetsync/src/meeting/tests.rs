@@ -1,7 +1,7 @@
 use super::codec::WireSpan;
 use super::exchange::Exchange;
 use super::fixture::{Fixture, members_secret};
-use super::leftovers::orphans::{OrphanSwap, Rest};
+use super::leftovers::unattached::{Rest, UnattachedSwap};
 use super::message::Message;
 use super::states::Exchanging;
 use super::*;
@@ -30,7 +30,7 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
         meeting.state = State::Exchanging(Exchanging::new(
             Exchange::new(&host, fixture.parameters(Side::Dialer), Default::default()).unwrap(),
         ));
-        meeting.common.waiting.push_back(Message::Orphans(message::OrphanMessage::Same));
+        meeting.common.waiting.push_back(Message::Unattached(message::UnattachedMessage::Same));
         meeting.handle_next(&host).unwrap();
         meeting
             .common
@@ -57,22 +57,22 @@ fn a_store_that_is_rewritten_in_the_middle_of_a_step_is_not_called_damaged() {
 
 /// Whether a new device that leads names its unattached revocations to a sponsor with other ones, long before all has
 /// been asked about.
-fn begins_a_round_for_its_briefing(knows_further_orphans: bool) -> bool {
+fn begins_a_round_for_its_briefing(knows_further_unattached: bool) -> bool {
     let fixture = Fixture::new();
     let (host, mut said) = (fixture.host(), Vec::new());
     let mut parameters = fixture.parameters(Side::Listener);
-    parameters.knows_further_orphans = knows_further_orphans;
-    let mut swap = OrphanSwap::new(&parameters, true);
-    swap.has_agreed_on_falls = true;
+    parameters.knows_further_unattached = knows_further_unattached;
+    let mut swap = UnattachedSwap::new(&parameters, true);
+    swap.revoked_members_reconciled = true;
     swap.review(&host, true, 0).unwrap();
-    swap.handle(&host, Rest::Asking, message::OrphanMessage::Held([1; 16])).unwrap();
+    swap.handle(&host, Rest::Asking, message::UnattachedMessage::Held([1; 16])).unwrap();
     swap.poll(&host, Rest::Asking, true, &mut said).unwrap();
-    said.iter().any(|said| matches!(said, Message::Orphans(message::OrphanMessage::Names { .. })))
+    said.iter().any(|said| matches!(said, Message::Unattached(message::UnattachedMessage::Names { .. })))
 }
 
 #[test]
 #[should_panic(expected = "begins_a_round_for_its_briefing")] // Known issue: bug 2452.
-fn a_new_device_swaps_orphans_early_with_a_sponsor_of_release_0_2_0() {
+fn a_new_device_swaps_unattached_revocations_early_with_a_sponsor_of_release_0_2_0() {
     assert!(begins_a_round_for_its_briefing(false));
 }
 

@@ -10,7 +10,7 @@ use super::shared_start::WithSharedStart;
 use super::{Disk, File, Folder, SHARED_START};
 
 /// The folder stamp, which is the only file of a folder that means nothing in another folder.
-pub(crate) const SEAL: &str = "seal";
+pub(crate) const FOLDER_STAMP: &str = "seal";
 
 /// A [`Folder`] that is made again if it is removed while the device runs. All that it held can be written again, and
 /// without it no later revocation would be kept outside the store.

@@ -26,7 +26,7 @@ impl Circumstances {
         })
     }
 
-    pub(crate) fn at_home(origin: Origin) -> Self {
+    pub(crate) fn in_wal(origin: Origin) -> Self {
         let came_unenrolled = matches!(origin, Origin::QuietAndUnenrolled(_));
         Self {
             is_quiet: came_unenrolled || matches!(origin, Origin::Quiet(_)),

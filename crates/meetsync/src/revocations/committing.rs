@@ -14,13 +14,13 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::second_copy::appending::Copying;
-use super::{HomeRecord, Origin, Stake};
+use super::{Origin, Stake, WalRecord};
 use crate::fact::{Fact, Key, Role};
 use crate::ingest::Ledger;
 use crate::store::{Commit, Result, StoreError, View};
 
 /// The records for the WAL: one for each key that a commit is the first to revoke.
-pub(crate) type NewRecords = Vec<(HomeRecord, Stake)>;
+pub(crate) type NewRecords = Vec<(WalRecord, Stake)>;
 
 /// Makes `commit` durable and visible. With `needs_share`, a commit of nothing but revocations is declined if they have
 /// no room in the WAL. If the commit fails after the WAL has taken its revocations, `on_failure` gets their records.
@@ -45,21 +45,21 @@ pub(crate) fn write(
         && let new = new_records(&before, commit, needs_share)?
         && new.len() == commit.facts().count()
     {
-        let logged = ledger.home.bring_first(ledger, &new, || commit.try_append());
+        let logged = ledger.wal.bring_first(ledger, &new, || commit.try_append());
         if let Some((copies, logged)) =
             logged.map(|(copies, appended)| (copies, commit.log_with(copies, appended)))
         {
             if let Err(error) = logged {
-                ledger.seals().finish();
+                ledger.stamps().finish();
                 on_failure(new);
                 return Err(error);
             }
             commit.publish();
             ledger.store().changed();
-            follow_home(ledger, commit.view());
+            follow_wal(ledger, commit.view());
             _ = copies < 2 && ledger.write_log_and_second_copy();
             // The WAL is mended only now, since its syncs would otherwise hold up the second round.
-            ledger.home.mend_soon();
+            ledger.wal.mend_soon();
             ledger.store().notify();
             return Ok(());
         }
@@ -72,38 +72,38 @@ pub(crate) fn write(
 
 /// Runs the second round, for revocations that are already in force. The WAL's maintenance does whatever this leaves
 /// undone.
-fn follow_home(ledger: &Ledger, view: &View) {
+fn follow_wal(ledger: &Ledger, view: &View) {
     let mut copying = ledger.try_copying(view);
     let copy = copying.as_mut().map(Copying::job);
-    ledger.seals().second_round(Vec::from_iter(copy), || ledger.store().try_to_catch_up_head());
+    ledger.stamps().second_round(Vec::from_iter(copy), || ledger.store().try_to_catch_up_head());
     copying.into_iter().for_each(|copying| copying.end(true));
 }
 
 fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Result<()> {
     let (store, after) = (ledger.store(), Arc::clone(commit.view()));
     let new = new_revocations(before, commit)?;
-    let appended = ledger.seals().first_round(store, Vec::new(), || commit.append());
+    let appended = ledger.stamps().first_round(store, Vec::new(), || commit.append());
     // The second copy's checkpoint must not be ahead of the log on disk, so the copy cannot be written in the first
     // round.
     let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying(&after)).flatten();
     let copy = copying.as_mut().map(Copying::job);
-    let confirmed = ledger.seals().second_round(Vec::from_iter(copy), || appended?.confirm());
+    let confirmed = ledger.stamps().second_round(Vec::from_iter(copy), || appended?.confirm());
     let is_copied = new.is_empty() || copying.as_ref().is_some_and(Copying::is_copied);
     // The log has these revocations already, so a key that cannot be looked up must not keep them out of the WAL.
     let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
     // The revocations get their second copy before the commit is visible, since any caller may then list or acknowledge
     // them.
-    let (mut at_home, mut appending) = (None, None);
+    let (mut in_wal, mut appending) = (None, None);
     if confirmed.is_ok() && !is_copied {
         let new: NewRecords = new.into_iter().map(with_stake).collect();
-        let copies = ledger.home.bring(&new);
+        let copies = ledger.wal.bring(&new);
         if copies.is_none() && ledger.second_copy.is_some() {
             appending = ledger.try_appending(&new);
             if appending.is_none() {
-                ledger.home.keep_names_of_stored(&new);
+                ledger.wal.keep_names_of_stored(&new);
             }
         }
-        at_home = Some((copies >= Some(2) || appending.is_some(), new));
+        in_wal = Some((copies >= Some(2) || appending.is_some(), new));
     }
     if confirmed.is_ok() {
         commit.publish();
@@ -112,7 +112,7 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     copying.into_iter().for_each(|copying| copying.end(confirmed.is_ok()));
     confirmed?;
     store.changed();
-    if let Some((is_in_second_folder, new)) = at_home {
+    if let Some((is_in_second_folder, new)) = in_wal {
         if !is_in_second_folder {
             ledger.copy_now(&new);
         }
@@ -130,13 +130,13 @@ fn new_records(before: &View, commit: &Commit, needs_share: bool) -> Result<NewR
         if let Some(key) = fact.revoked_key()
             && (before.is_revoked(&key)? || commit.view().revocation(&key)?.as_ref() != Some(fact))
         {
-            new.push((HomeRecord::of(Origin::Committed(before.durable_end()), fact), Stake::Operator));
+            new.push((WalRecord::of(Origin::Committed(before.durable_end()), fact), Stake::Operator));
         }
     }
     Ok(new)
 }
 
-fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, HomeRecord)>> {
+fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, WalRecord)>> {
     let (after, durable, mut new) = (commit.view(), before.durable_end(), Vec::new());
     for record in commit.records() {
         if let Some((key, revocation)) = record.fact.revoked_key().zip(record.fact.revocation())
@@ -151,7 +151,7 @@ fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, HomeRecor
                 None if record.pending => Origin::Quiet(durable),
                 None => Origin::Committed(durable),
             };
-            new.push((key, HomeRecord::of(origin, revocation)));
+            new.push((key, WalRecord::of(origin, revocation)));
         }
     }
     Ok(new)

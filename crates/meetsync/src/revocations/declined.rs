@@ -3,8 +3,8 @@
 
 use itertools::Itertools;
 
-use super::home::{carrier_of, revoked_name};
-use super::{Carrier, HomeRecord, Origin, STRANGER, Stake};
+use super::wal::{carrier_of, revoked_name};
+use super::{Carrier, Origin, STRANGER, Stake, WalRecord};
 use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Key, Verified};
 use crate::ingest::{FactSource, Ledger};
@@ -41,9 +41,9 @@ impl Ledger {
                 (_, Some((_, stake @ Stake::Trusted(_)))) => (Origin::Operator, stake),
                 _ => (Origin::Operator, Stake::Operator),
             };
-            new.push((HomeRecord::of(origin, revocation), stake));
+            new.push((WalRecord::of(origin, revocation), stake));
         }
-        self.home.keep_records(self, &new, Vec::new()) && is_all
+        self.wal.keep_records(self, &new, Vec::new()) && is_all
     }
 
     /// As [`Self::keep`], for a peer's facts whose signatures have not been checked. The peer may have shown its `chain`.
@@ -64,12 +64,12 @@ impl Ledger {
         let verified = self.verify(&revocations.cloned().collect_vec()).into_iter().flatten().collect_vec();
         let names = verified.iter().filter(|it| self.is_proved(it)).filter_map(|it| revoked_name(it));
         let stake = Stake::Unjudged(carrier_of(chain));
-        self.home.keep_records(self, &[], names.map(|name| (name, stake.clone())).collect());
+        self.wal.keep_records(self, &[], names.map(|name| (name, stake.clone())).collect());
     }
 
     /// How many more names of old revocations the WAL would keep from the peer with that `chain`.
     pub(crate) fn room_for_fetched(&self, chain: &[Key]) -> usize {
-        self.home.room_for_fetched(&carrier_of(chain))
+        self.wal.room_for_fetched(&carrier_of(chain))
     }
 
     /// Keeps revocations whose commit has failed, and whose keys the store may not know.
@@ -80,9 +80,9 @@ impl Ledger {
         revocations: impl Iterator<Item = &'f Verified>,
     ) {
         let valid = revocations.filter(|it| self.is_proved(it));
-        self.home.keep_records(
+        self.wal.keep_records(
             self,
-            &valid.map(|it| (HomeRecord::of(origin, it), stake.clone())).collect_vec(),
+            &valid.map(|it| (WalRecord::of(origin, it), stake.clone())).collect_vec(),
             Vec::new(),
         );
     }
@@ -91,15 +91,15 @@ impl Ledger {
     /// unstored.
     pub(crate) fn keep_names_of<'f>(&self, revocations: impl Iterator<Item = &'f Verified>) {
         let names = revocations.filter(|it| self.is_proved(it)).filter_map(|it| revoked_name(it));
-        self.home.keep_records(self, &[], names.map(|name| (name, Stake::Unpaid)).collect());
+        self.wal.keep_records(self, &[], names.map(|name| (name, Stake::Unpaid)).collect());
     }
 
     /// Keeps the bytes of an announcement or a datagram that the store could not unpack.
     pub(crate) fn keep_packed(&self, origin: Origin, bytes: &[u8]) {
         if (1..=MAX_REVOCATION_BYTES).contains(&bytes.len()) {
-            self.home.keep_records(
+            self.wal.keep_records(
                 self,
-                &[(HomeRecord { origin, bytes: bytes.into() }, Stake::Unjudged(STRANGER))],
+                &[(WalRecord { origin, bytes: bytes.into() }, Stake::Unjudged(STRANGER))],
                 Vec::new(),
             );
         }

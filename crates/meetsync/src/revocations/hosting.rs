@@ -3,19 +3,19 @@
 
 use itertools::Itertools;
 
-use super::home::{HomeHost, has_only_orphans};
-use super::{Ahead, Circumstances, Doubts, HomeRecord, Seals};
+use super::wal::{WalHost, has_only_unattached};
+use super::{Ahead, Circumstances, FolderStamps, UnstoredRevocations, WalRecord};
 use crate::fact::{Fact, Key, Verified, VerifyError};
 use crate::ingest::Ledger;
 use crate::store::{Result, Store, SubtreeSet, View};
 
-impl HomeHost for Ledger {
+impl WalHost for Ledger {
     fn store(&self) -> &Store {
         Ledger::store(self)
     }
 
-    fn seals(&self) -> &Seals {
-        Ledger::seals(self)
+    fn stamps(&self) -> &FolderStamps {
+        Ledger::stamps(self)
     }
 
     fn is_proved(&self, fact: &Fact) -> bool {
@@ -38,18 +38,18 @@ impl HomeHost for Ledger {
         Ledger::is_copied(self, view)
     }
 
-    fn unpack(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>> {
+    fn unpack(&self, view: &View, record: &WalRecord) -> Result<Vec<Fact>> {
         (self.options.unpack)(view, record)
     }
 
-    fn commit_records(&self, some: &[(Fact, HomeRecord)], copies: usize) -> Result<()> {
+    fn commit_records(&self, some: &[(Fact, WalRecord)], copies: usize) -> Result<()> {
         let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
-        let known = some.iter().map(|(fact, record)| (fact.id(), Circumstances::at_home(record.origin)));
+        let known = some.iter().map(|(fact, record)| (fact.id(), Circumstances::in_wal(record.origin)));
         let builder = self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), known)?;
         // An unjudged record does not count as a copy, since it has no effect in a store that has lost the key's
         // enrollment.
         if some.iter().any(|(_, record)| record.is_unjudged()) {
-            builder.commit_through_home(drop)
+            builder.commit_through_wal(drop)
         } else {
             builder.commit_with(copies)
         }
@@ -57,47 +57,47 @@ impl HomeHost for Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn check_home(&self, view: &View) -> Result<()> {
-        self.home.check(self, view)
+    pub(crate) fn check_wal(&self, view: &View) -> Result<()> {
+        self.wal.check(self, view)
     }
 
     pub(crate) fn check_kept(&self) -> Result<()> {
-        self.home.check_kept(self.store())
+        self.wal.check_kept(self.store())
     }
 
     pub(crate) fn has_unstored(&self) -> bool {
-        self.home.has_unstored(self.store())
+        self.wal.has_unstored(self.store())
     }
 
-    pub(crate) fn doubts(&self) -> Doubts {
-        self.home.doubts()
+    pub(crate) fn unstored_revocations(&self) -> UnstoredRevocations {
+        self.wal.unstored_revocations()
     }
 
     pub(crate) fn ahead(&self) -> Ahead {
-        self.home.ahead()
+        self.wal.ahead()
     }
 
     /// The caller must not hold the commit lock.
     pub(crate) fn settle_ahead(&self) -> Result<()> {
-        self.home.settle_ahead(self)
+        self.wal.settle_ahead(self)
     }
 
     pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
-        self.home.unvouched_subtrees(view)
+        self.wal.unvouched_subtrees(view)
     }
 
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
-        self.home.unapplied_revocation(key)
+        self.wal.unapplied_revocation(key)
     }
 
     pub fn unapplied_revocations(&self, most: usize) -> Vec<Fact> {
-        self.home.unapplied_revocations(most)
+        self.wal.unapplied_revocations(most)
     }
 
     /// If revocations have been lost without their keys' names, the key that the refusal is to name. The device then
     /// gives no answer, and is no witness.
     pub(crate) fn alarm(&self) -> Option<Key> {
-        self.home.is_alarm().then(|| self.charter.author())
+        self.wal.is_alarm().then(|| self.charter.author())
     }
 
     pub(crate) fn check_alarm(&self) -> Result<()> {
@@ -130,7 +130,7 @@ impl Ledger {
             let (store, view) = (self.store(), self.store().view()?);
             // A start keeps whole commits beyond the log head, so the head need not be written.
             let has_tail = view.durable_end() < view.end();
-            if !has_tail || (store.is_low_on_space() && has_only_orphans(&view)?) {
+            if !has_tail || (store.is_low_on_space() && has_only_unattached(&view)?) {
                 Ok(())
             } else {
                 store.write_tail()

@@ -16,10 +16,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use super::{CopyFile, HomeFile, Seal};
+use super::{CopyFile, FolderStamp, WalFile};
 use crate::ingest::is_gap_marker;
 use crate::platform::{
-    Disk, Folder, FormerFolderError, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved,
+    Disk, FOLDER_STAMP, Folder, FormerFolderError, FormerPlace, Platform, Pointer, SecondFolder, Volume,
+    resolved,
 };
 use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
 
@@ -27,7 +28,7 @@ use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files in the second folder, in any release.
 const WITHOUT_REVOCATIONS: [&str; 10] = [
-    SEAL,
+    FOLDER_STAMP,
     MOVING,
     LAST_PATH,
     ACKNOWLEDGEMENT,
@@ -150,15 +151,14 @@ fn follow(
                 {
                     Ok(false)
                 }
-                [] => {
-                    Ok(former.carried_to.as_deref() == Some(place) || Seal::are_of_one_run(store, &**second))
-                }
+                [] => Ok(former.carried_to.as_deref() == Some(place)
+                    || FolderStamp::are_of_one_run(store, &**second)),
                 paths => Ok(paths.iter().any(|path| resolved(path) == former.folder)),
             };
             has_taken |= match take_named(store, former, has_come_here, pointer, second, place) {
                 Err(error) if if_amiss == IfAmiss::Abandon && FormerFolderError::is_cause_of(&error) => {
                     // The copy here may lack revocations, so its stamp must not vouch for it in place of a lost store.
-                    remove_if_there(&**second, SEAL).map_err(io::Error::other)?;
+                    remove_if_there(&**second, FOLDER_STAMP).map_err(io::Error::other)?;
                     second.sync_names().map(|()| true)
                 }
                 taken => taken,
@@ -340,7 +340,7 @@ fn retire(former: &Path) -> io::Result<()> {
         done => done,
     };
     if !is_retired(former) {
-        cut_if_own(SEAL, 0)?;
+        cut_if_own(FOLDER_STAMP, 0)?;
     }
     match &paths_of(former)?[..] {
         [last, _, ..] => cut_if_own(LAST_PATH, last.as_os_str().len() as u64),
@@ -349,7 +349,7 @@ fn retire(former: &Path) -> io::Result<()> {
 }
 
 fn is_retired(folder: &Path) -> bool {
-    fs::metadata(folder.join(SEAL)).is_ok_and(|seal| seal.len() == 0)
+    fs::metadata(folder.join(FOLDER_STAMP)).is_ok_and(|stamp| stamp.len() == 0)
 }
 
 fn not_there(former: &Path, pointer: &Pointer) -> io::Error {
@@ -428,7 +428,7 @@ fn take_files(
     let take = |name: &String| -> Result<()> {
         // A stamp from an earlier time in this folder must not vouch for these files.
         if has_moved || !present.contains(name) {
-            remove_if_there(&**second, SEAL)?;
+            remove_if_there(&**second, FOLDER_STAMP)?;
         }
         if present.contains(name) {
             unite(name, former, second.clone(), place)?;
@@ -461,8 +461,8 @@ fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<(
     let from = Arc::new(Folder::read_only(former)?);
     if name.starts_with("revocations-") {
         CopyFile::named(to, name.into()).add_all_of(&CopyFile::named(from, name.into()))
-    } else if HomeFile::is_named(name) {
-        HomeFile::unite(name, &*from, to)
+    } else if WalFile::is_named(name) {
+        WalFile::unite(name, &*from, to)
     } else if fs::read(former.join(name))? == fs::read(place.join(name))? {
         Ok(())
     } else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{HomeRecord, Loss, Origin};
+use super::{Loss, Origin, WalRecord};
 use crate::ingest::Ledger;
 use crate::store::upgrade::{OldFiles, OldLoss, Waiter, Waiting};
 use crate::store::{Position, Result, StoreError};
@@ -66,18 +66,18 @@ impl Ledger {
         let Migration { files, is_unread, .. } = &self.migration;
         let spares = files.read_spares()?;
         let (quiet, has_read_all) = files.read_quiet();
-        let quiet = Vec::from_iter(quiet.iter().map(|fact| HomeRecord::of(Origin::Quiet(0), fact)));
+        let quiet = Vec::from_iter(quiet.iter().map(|fact| WalRecord::of(Origin::Quiet(0), fact)));
         let take_spares = || {
             let Waiting { revocations, names, loss: OldLoss { is_new, is_alarm, is_uncopied } } = &spares;
             // A loss counts as new only the first time. Otherwise each attempt would undo the device's catching up.
             let is_new = *is_new && is_unread.load(Ordering::Acquire);
             let loss = Loss { is_new, is_alarm: *is_alarm, is_uncopied: *is_uncopied };
-            self.home.take_over(self, revocations.iter().map(record_of).collect(), names, loss)
+            self.wal.take_over(self, revocations.iter().map(record_of).collect(), names, loss)
         };
         let take_quiet = || {
             let batches = quiet.chunks(RECORDS_PER_BATCH);
             batches
-                .map(|batch| self.home.take_over(self, batch.into(), &[], Loss::default()))
+                .map(|batch| self.wal.take_over(self, batch.into(), &[], Loss::default()))
                 .fold(Ok(()), Result::and)
         };
         let is_empty = spares == Waiting::default();
@@ -96,14 +96,14 @@ impl Ledger {
     }
 }
 
-fn record_of(waiter: &Waiter) -> HomeRecord {
+fn record_of(waiter: &Waiter) -> WalRecord {
     match waiter {
-        Waiter::Declined(fact) => HomeRecord::of(Origin::Judged(0), fact),
-        Waiter::Unjudged(fact) => HomeRecord::of(Origin::Unjudged, fact),
+        Waiter::Declined(fact) => WalRecord::of(Origin::Judged(0), fact),
+        Waiter::Unjudged(fact) => WalRecord::of(Origin::Unjudged, fact),
         // With this position, a store that lacks the revocation counts as having lost its past.
-        Waiter::Uncopied(fact) => HomeRecord::of(Origin::Judged(Position::MAX), fact),
-        Waiter::FromOperator(fact) => HomeRecord::of(Origin::Operator, fact),
-        Waiter::Announced(bytes) => HomeRecord { origin: Origin::Announcement, bytes: bytes[..].into() },
-        Waiter::Broadcast(bytes) => HomeRecord { origin: Origin::Datagram, bytes: bytes[..].into() },
+        Waiter::Uncopied(fact) => WalRecord::of(Origin::Judged(Position::MAX), fact),
+        Waiter::FromOperator(fact) => WalRecord::of(Origin::Operator, fact),
+        Waiter::Announced(bytes) => WalRecord { origin: Origin::Announcement, bytes: bytes[..].into() },
+        Waiter::Broadcast(bytes) => WalRecord { origin: Origin::Datagram, bytes: bytes[..].into() },
     }
 }

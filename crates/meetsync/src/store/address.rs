@@ -54,7 +54,7 @@ impl Tier {
         Self::ALL.get(address.first().map_or(0, |byte| usize::from(*byte))).copied().unwrap_or(Self::Rest)
     }
 
-    pub fn of_mark(role: Role) -> Self {
+    pub fn of_marker(role: Role) -> Self {
         if role == Role::Subkey { Self::RevokedSubkeys } else { Self::RevokedMembers }
     }
 
@@ -62,7 +62,7 @@ impl Tier {
         if role == Role::Subkey { Self::Rest } else { Self::Members }
     }
 
-    pub fn holds_marks(self) -> bool {
+    pub fn holds_markers(self) -> bool {
         matches!(self, Self::RevokedMembers | Self::RevokedSubkeys)
     }
 
@@ -121,10 +121,12 @@ pub fn below(subtree: &Subtree) -> [Span; 4] {
 }
 
 /// The spans that would hold the markers of a subtree's own key, under its sponsor.
-pub fn marks_of(subtree: &Subtree) -> Vec<Span> {
+pub fn markers_of(subtree: &Subtree) -> Vec<Span> {
     let Some(key) = subtree.last() else { return Vec::new() };
     let sponsor = subtree.up_to(subtree.len() - 1);
-    [Role::Admin, Role::Device, Role::Subkey].map(|role| Tier::of_mark(role).slot(&sponsor, role, key)).into()
+    [Role::Admin, Role::Device, Role::Subkey]
+        .map(|role| Tier::of_marker(role).slot(&sponsor, role, key))
+        .into()
 }
 
 /// Every item.
@@ -215,7 +217,7 @@ pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
     let role = [Role::Admin, Role::Device, Role::Subkey]
         .into_iter()
         .find(|role| Class::from(*role) as u8 == *class)?;
-    Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_marks())
+    Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_markers())
 }
 
 /// For the address of a marker, the first bytes of its key.
@@ -254,7 +256,7 @@ pub fn is_own(span: &Span) -> bool {
 }
 
 /// The id of the marker which says that `key` is revoked, where the last key of `sponsor` has enrolled it in `role`.
-pub fn mark_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
+pub fn marker_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
     let mut hasher = blake3::Hasher::new_keyed(b"meetsync 2: a key is revoked....");
     hasher.update(&[role as u8]);
     for key in sponsor.iter().chain([key]) {
@@ -263,8 +265,8 @@ pub fn mark_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
     FactId(hasher.finalize().into())
 }
 
-pub(super) fn of_mark(sponsor: &Subtree, role: Role, key: &Key, id: &FactId) -> Address {
-    [&Tier::of_mark(role).slot_start(sponsor, role, key), &id.0[..]].concat()
+pub(super) fn of_marker(sponsor: &Subtree, role: Role, key: &Key, id: &FactId) -> Address {
+    [&Tier::of_marker(role).slot_start(sponsor, role, key), &id.0[..]].concat()
 }
 
 pub(crate) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {

@@ -38,14 +38,14 @@ impl Store {
     /// Records a loss if the second folder knows of another store, or if this store is a copy and the second folder
     /// knows of a log that continued differently. A store that is new, or has just been provisioned, has rightly taken
     /// the other's place.
-    pub(crate) fn notice_other_log(&self, view: &View, has_broken_seal: bool) -> Result<()> {
+    pub(crate) fn notice_other_log(&self, view: &View, has_broken_stamp: bool) -> Result<()> {
         let other = *self.other_acknowledgement.lock();
         if let Some(other) = other {
             if self.has_unmended_loss() {
                 return Ok(());
             }
             let is_displaced = other.store != self.lineage().store && files::is_there(&*self.disk, PAIRED)?;
-            let is_copy = self.is_copy || has_broken_seal;
+            let is_copy = self.is_copy || has_broken_stamp;
             if is_displaced || (is_copy && !other.fits(&*self.disk, &self.manifest.lock())?) {
                 tracing::warn!("{OLD_COPY}, so it must catch up again");
                 return self.mark_lost_facts(view);

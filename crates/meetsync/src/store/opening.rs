@@ -8,7 +8,7 @@ use super::appender::Appender;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::{HEAD, Head};
 use super::health::Health;
-use super::index::{CARD_FILES, TABLE_FILES};
+use super::index::{SUMMARY_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
 use super::recovery::bad_sectors::BadSectors;
@@ -69,7 +69,8 @@ impl Store {
             }
         }
         options.keep = manifest.coverage.keep.clone();
-        let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
+        let in_use =
+            [TABLE_FILES.list(&*disk)?, SUMMARY_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
         let last_table = in_use.into_iter().flatten().max();
         let no_log = Log::open(&*disk, &[], network, health.clone())?;
         let store = Self {

@@ -43,10 +43,10 @@ impl Store {
 
     /// At a start, replaces the files that have a second hard link by copies. If there is no room for that, the start
     /// goes on, and the next one tries again.
-    pub(super) fn unshare_files(&self, manifest: &Manifest, lacks_home: bool) {
+    pub(super) fn unshare_files(&self, manifest: &Manifest, lacks_wal: bool) {
         // Without a WAL, room must be left for its two files, which have yet to be made.
-        let homes = if lacks_home { 2 * self.home_room().iter().sum::<u64>() } else { 0 };
-        let leave_free = self.room_left_by_copies().saturating_add(homes);
+        let wals = if lacks_wal { 2 * self.wal_room().iter().sum::<u64>() } else { 0 };
+        let leave_free = self.room_left_by_copies().saturating_add(wals);
         for name in manifest.finished_files() {
             match crate::platform::unshare(&*self.disk, &name, leave_free) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {

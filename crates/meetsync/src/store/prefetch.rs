@@ -28,7 +28,7 @@ pub(super) struct LookedUp {
     /// The enrollments of keys that are to be revoked, and the versions before new rosters.
     pub records: HashMap<Position, Record>,
     /// The positions of the members' signer summaries, for each roster whose members all have one.
-    pub cards: HashMap<FactId, Vec<Option<Position>>>,
+    pub summaries: HashMap<FactId, Vec<Option<Position>>>,
 }
 
 impl Prefetch {
@@ -40,7 +40,7 @@ impl Prefetch {
         let (all, more) = (Arc::make_mut(&mut self.looked_up), Arc::unwrap_or_clone(other.looked_up));
         all.links.extend(more.links);
         all.records.extend(more.records);
-        all.cards.extend(more.cards);
+        all.summaries.extend(more.summaries);
         Arc::make_mut(&mut self.probed).extend(Arc::unwrap_or_clone(other.probed));
         self
     }
@@ -113,10 +113,10 @@ impl Fetcher<'_> {
         if let Some(via) = via.map(|via| self.link(via)).transpose()?.flatten()
             && let Some(roster) = fact.as_roster().filter(|roster| roster.members.len() <= MAX_PACKED_MEMBERS)
             && via.enrollment().role == Role::Admin
-            && let cards = self.view.cards_of(&roster.members)?
-            && cards.iter().all(Option::is_some)
+            && let summaries = self.view.summaries_of(&roster.members)?
+            && summaries.iter().all(Option::is_some)
         {
-            self.found.cards.insert(fact.id(), cards);
+            self.found.summaries.insert(fact.id(), summaries);
         }
         fact.revoked_key().map_or(Ok(()), |key| self.fetch_enrollment(&key))
     }

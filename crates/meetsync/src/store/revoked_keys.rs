@@ -68,7 +68,7 @@ impl View {
     /// Takes the keys that have a marker out of a bounded part of the queue. Every revoked key must have all its
     /// markers.
     pub(super) fn review_unmarked(&mut self) -> Result<()> {
-        let count = self.revoked.to_review.min(self.caps.marks_per_step as u64);
+        let count = self.revoked.to_review.min(self.caps.markers_per_step as u64);
         for at in self.unmarked_from(self.revoked.unmarked.start, count)? {
             if let Some(key) = self.read(at)?.fact.subject()
                 && !self.is_enrolled(&key)?
@@ -115,7 +115,7 @@ pub struct UnmarkedCursor {
     seen: u64,
     /// The keys that still lacked markers, so that a sponsor's revocation may not lead the search to them. `None` if
     /// those keys are not known.
-    lacked_marks: Option<Vec<Key>>,
+    lacked_markers: Option<Vec<Key>>,
 }
 
 impl UnmarkedCursor {
@@ -132,7 +132,7 @@ pub struct UnmarkedSearch {
     /// The slots of the sponsors that have been revoked since the last search. `None` once the search covers all that
     /// is cut off.
     fallen: Option<Vec<Subtree>>,
-    lacked_marks: Option<Vec<Key>>,
+    lacked_markers: Option<Vec<Key>>,
     end: UnmarkedCursor,
 }
 
@@ -141,16 +141,16 @@ impl UnmarkedSearch {
     pub fn new(view: &View, after: &UnmarkedCursor) -> Result<Self> {
         let all = &view.revoked.unmarked;
         // A key's live slot that is not marked yet may be cut off first, and the key would not be queued again.
-        let seen = if view.has_all_marks() { all.end } else { after.seen };
-        let lack_marks: Vec<Key> = view.unmarked_keys().take(MOST_LISTED).try_collect()?;
+        let seen = if view.has_all_markers() { all.end } else { after.seen };
+        let lack_markers: Vec<Key> = view.unmarked_keys().take(MOST_LISTED).try_collect()?;
         Ok(Self {
             queued: after.seen.max(all.start)..all.end,
             marks: Vec::new(),
             fallen: Some(Vec::new()),
-            lacked_marks: after.lacked_marks.clone(),
+            lacked_markers: after.lacked_markers.clone(),
             end: UnmarkedCursor {
                 seen,
-                lacked_marks: Some(lack_marks).filter(|all| all.len() < MOST_LISTED),
+                lacked_markers: Some(lack_markers).filter(|all| all.len() < MOST_LISTED),
             },
         })
     }
@@ -162,9 +162,9 @@ impl UnmarkedSearch {
         let as_root = view.roots().contains(key).then(|| Ok(Subtree::from_iter([*key])));
         let slots = as_root.into_iter().chain(view.enrollments(key)?.map_ok(|link| link.subtree()));
         let slots: Vec<Subtree> = slots.take(MOST_LISTED).try_collect()?;
-        let Some(keys) = self.lacked_marks.as_mut().filter(|_| fallen.len() + slots.len() < MOST_LISTED)
+        let Some(keys) = self.lacked_markers.as_mut().filter(|_| fallen.len() + slots.len() < MOST_LISTED)
         else {
-            self.include_cut_off_marks(view);
+            self.include_cut_off_markers(view);
             return Ok(Vec::new());
         };
         for slot in slots {
@@ -178,10 +178,10 @@ impl UnmarkedSearch {
     }
 
     /// To be called if there has been no search before.
-    pub fn include_cut_off_marks(&mut self, view: &View) {
+    pub fn include_cut_off_markers(&mut self, view: &View) {
         self.fallen = None;
         self.marks = if view.has_exact_sums() {
-            view.retiring().iter().filter(|span| Tier::of(&span.start).holds_marks()).cloned().collect()
+            view.retiring().iter().filter(|span| Tier::of(&span.start).holds_markers()).cloned().collect()
         } else {
             vec![Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()]
         };
@@ -198,7 +198,7 @@ impl UnmarkedSearch {
     /// The keys of the next `most` entries or fewer.
     pub fn go_on(&mut self, view: &View, most: usize) -> Result<Vec<Key>> {
         let positions = match self.marks.pop() {
-            Some(span) => self.cut_off_marks(view, span, most)?,
+            Some(span) => self.cut_off_markers(view, span, most)?,
             None => {
                 let count = self.queued.end.saturating_sub(self.queued.start).min(most as u64);
                 self.queued.start += count;
@@ -208,7 +208,7 @@ impl UnmarkedSearch {
         positions.into_iter().filter_map(|at| view.read(at).map(|it| it.fact.subject()).transpose()).collect()
     }
 
-    fn cut_off_marks(&mut self, view: &View, span: Span, most: usize) -> Result<Vec<Position>> {
+    fn cut_off_markers(&mut self, view: &View, span: Span, most: usize) -> Result<Vec<Position>> {
         let (mut scan, mut found, mut seen) = (view.index.scan_items(&span.start)?, Vec::new(), 0);
         while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
             && *address < *span.end

@@ -12,7 +12,9 @@ impl View {
     pub(super) fn stage(&mut self, record: Record, spared: Option<Position>) -> Result<Record> {
         let (fact, at) = (record.fact.clone(), self.end);
         let packed = match spared {
-            Some(end) if !record.pending => PackedRecord::of(&fact, at, &CardsBefore { view: self, end })?,
+            Some(end) if !record.pending => {
+                PackedRecord::of(&fact, at, &SummariesBefore { view: self, end })?
+            }
             _ => PackedRecord::whole(&fact),
         };
         let staged = Staged::new(Record { at, ..record }, &packed, &self.nonce_key);
@@ -35,15 +37,15 @@ impl View {
         self.end = self.staged.last_mut().map(Staged::end_commit).unwrap_or(self.end);
     }
 
-    pub(super) fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {
-        let mut cards = self.log.cards.of(keys);
-        for (key, unknown) in keys.iter().zip(&mut cards).filter(|(_, card)| card.is_none()) {
-            if let Some(Form::Signer(card)) = self.first_as_member(key)?.map(|record| record.form) {
-                *unknown = Some(card);
-                self.log.cards.extend(self.is_written(card).then_some((*key, card)));
+    pub(super) fn summaries_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {
+        let mut summaries = self.log.summaries.of(keys);
+        for (key, unknown) in keys.iter().zip(&mut summaries).filter(|(_, summary)| summary.is_none()) {
+            if let Some(Form::Signer(summary)) = self.first_as_member(key)?.map(|record| record.form) {
+                *unknown = Some(summary);
+                self.log.summaries.extend(self.is_written(summary).then_some((*key, summary)));
             }
         }
-        Ok(cards)
+        Ok(summaries)
     }
 
     /// Whether a position is already in the log. Nothing else may be cached, since a transaction can still
@@ -53,12 +55,12 @@ impl View {
     }
 }
 
-struct CardsBefore<'a> {
+struct SummariesBefore<'a> {
     view: &'a View,
     end: Position,
 }
 
-impl EarlierRecords for CardsBefore<'_> {
+impl EarlierRecords for SummariesBefore<'_> {
     type Error = StoreError;
 
     fn via(&self, fact: &Fact) -> Result<Option<Record>> {
@@ -67,9 +69,9 @@ impl EarlierRecords for CardsBefore<'_> {
         Ok(link.filter(|link| link.at < self.end).map(|link| link.record()))
     }
 
-    fn cards_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>> {
-        let known = self.view.looked_up.as_ref().and_then(|found| found.cards.get(&roster.id()).cloned());
-        let cards = known.map_or_else(|| self.view.cards_of(members), Ok)?;
-        Ok(cards.into_iter().map(|card| card.filter(|card| *card < self.end)).collect())
+    fn summaries_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>> {
+        let known = self.view.looked_up.as_ref().and_then(|found| found.summaries.get(&roster.id()).cloned());
+        let summaries = known.map_or_else(|| self.view.summaries_of(members), Ok)?;
+        Ok(summaries.into_iter().map(|summary| summary.filter(|summary| *summary < self.end)).collect())
     }
 }

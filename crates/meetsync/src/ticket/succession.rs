@@ -3,8 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Request, Ticket, TicketError};
+use crate::fact::key_history::{KeyHistory, MAX_DIRECT};
 use crate::fact::trail::{Step, Trail};
-use crate::fact::word::{MAX_DIRECT, Word};
 use crate::fact::{Fact, Key, KeyUse, Label, Purpose, RescueProof, SignError, Signature, Signer};
 
 /// For the trail and the subkeys' revocations together, so that a phone's camera can still read the QR code.
@@ -122,9 +122,9 @@ impl WholeRequest {
     }
 
     /// The key history that the sponsor is to pass on, if any earlier keys are proved.
-    pub(crate) fn word(&self) -> Option<Word> {
+    pub(crate) fn word(&self) -> Option<KeyHistory> {
         if let Some(trail) = self.trail() {
-            return Some(Word::Trail(trail, 0));
+            return Some(KeyHistory::Trail(trail, 0));
         }
         let (new, others) = (self.request.consent.key, self.others.iter().take(MAX_DIRECT - 1));
         let others =
@@ -132,7 +132,7 @@ impl WholeRequest {
                 Step { proof: *proof, used_as: if *was_admin { KeyUse::Admin } else { KeyUse::Unused } }
             });
         let steps: Vec<_> = self.rescue_step().into_iter().chain(others).collect();
-        (!steps.is_empty()).then_some(Word::Direct(new, steps))
+        (!steps.is_empty()).then_some(KeyHistory::Direct(new, steps))
     }
 
     /// The keys that it proves its device to have had, the latest first.

@@ -16,7 +16,7 @@ impl Trust<'_> {
         let mut next = self.view.named_link(&grant.id)?;
         while let Some(link) = next {
             let (key, role) = (&link.enrollment().key, link.enrollment().role);
-            let tiers = [Tier::of_mark(role), Tier::of_enrollment(role)];
+            let tiers = [Tier::of_marker(role), Tier::of_enrollment(role)];
             spans.extend(tiers.map(|tier| tier.slot(&link.chain, role, key)));
             next = self.view.link_above(&link.fact)?;
         }

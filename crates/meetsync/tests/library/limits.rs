@@ -69,7 +69,7 @@ fn the_manual_has_the_limits_of_meetings() {
         ("revocations that a peer from before release 0.2.0", &[MAX_FINAL_REVOCATIONS]),
         ("revocations that peers with no common version", &[MAX_FINAL_REVOCATIONS]),
         ("revocations that a disk which takes no write", &[MAX_HANDED_BEYOND]),
-        ("differing pages", &[NEAR_PAGES, PAGES_BLINDLY, PAGES_FOR_PAID_ORPHAN]),
+        ("differing pages", &[NEAR_PAGES, PAGES_BLINDLY, PAGES_FOR_PAID_UNATTACHED]),
         ("lists of 1,024 cut-off keys", &[MAX_INQUIRIES, INQUIRIES_IN_VAIN]),
         ("revocations that are pushed by a peer's tally", &[PUSHED_BY_TALLY, PUSHED_FOR_EACH_TALLIED]),
         ("chains that a device shows", &[MAX_CHAINS, MAX_SHOWN_FACTS]),

@@ -5,8 +5,8 @@ use meetsync::fact::{Body, Fact, FactId, Key, Role, Roster};
 use meetsync_testkit::network::count_held;
 use meetsync_testkit::{Member, Network};
 
-/// What an orphan takes on the link: its revocation, its name and the request for it.
-pub const ORPHAN_BYTES: u32 = 240;
+/// What an unattached revocation takes on the link: its revocation, its name and the request for it.
+pub const UNATTACHED_BYTES: u32 = 240;
 
 /// How many of `junk` a device holds: of the facts that lie in a subtree, and of the revocations, which lie in none.
 pub fn count_apart(device: &Device, junk: &[Fact]) -> [usize; 2] {

@@ -1,7 +1,7 @@
 //! A peer that speaks the protocol by hand.
 
 use meetsync::fact::Fact;
-use meetsync::meeting::wire::{Channel, Message, Offer, OrphanMessage, Packed};
+use meetsync::meeting::wire::{Channel, Message, Offer, Packed, UnattachedMessage};
 use meetsync::store::Subtree;
 use meetsync::{Device, Report, Session, Side};
 use meetsync_testkit::Member;
@@ -16,9 +16,9 @@ pub struct Call {
 }
 
 impl Call {
-    /// `side` is the thief's. As the leader it begins by saying that no orphans are to be swapped.
+    /// `side` is the thief's. As the leader it begins by saying that no unattached revocations are to be swapped.
     pub fn new(thief: &Member, side: Side, victim: &Device) -> Self {
-        let first = (side == Side::Listener).then_some(Message::Orphans(OrphanMessage::Same));
+        let first = (side == Side::Listener).then_some(Message::Unattached(UnattachedMessage::Same));
         Self::begin(channel_of(thief, side), side, victim, first)
     }
 
@@ -80,7 +80,7 @@ pub fn raw(facts: &[Fact]) -> Message {
     packed(facts.iter().map(|fact| Packed::Raw(fact.bytes().to_vec().into())))
 }
 
-pub fn last_words(revocation: &Fact) -> Message {
+pub fn final_revocations(revocation: &Fact) -> Message {
     Message::Revocation(revocation.bytes().to_vec().into())
 }
 

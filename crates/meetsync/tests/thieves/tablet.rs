@@ -11,7 +11,7 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock, says_yes};
 
-/// How much the home holds.
+/// How much the write-ahead log holds.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Room {
     Usual,
@@ -49,8 +49,8 @@ impl Tablet {
     pub fn settings(&self) -> Settings {
         let caps = match self.room {
             Room::Usual => Caps::default(),
-            Room::Small => Caps { home_bytes: 4096, name_bytes: 256 << 10, ..Caps::default() },
-            Room::Tiny => Caps { home_bytes: 4096, name_bytes: 68 * 8, ..Caps::default() },
+            Room::Small => Caps { wal_bytes: 4096, name_bytes: 256 << 10, ..Caps::default() },
+            Room::Tiny => Caps { wal_bytes: 4096, name_bytes: 68 * 8, ..Caps::default() },
         };
         Settings { caps, ..settings() }
     }
@@ -128,7 +128,7 @@ impl Tablet {
 
     /// For a key whose revocation only the usual room holds. With less, the key is doubted.
     #[track_caller]
-    pub fn assert_revoked_or_doubted(&self, tablet: &Device, member: &Member) {
+    pub fn assert_revoked_or_unstored(&self, tablet: &Device, member: &Member) {
         match (self.room, tablet.is_trusted(&member.key())) {
             (Room::Usual, Ok(false)) => {}
             (Room::Small | Room::Tiny, Err(Error::Stale(Staleness::RevocationDeclined { .. }))) => {}
@@ -159,29 +159,29 @@ impl Tablet {
         [&self.store, &self.copy]
     }
 
-    /// The name of the home's file in that folder.
-    pub fn home_in(&self, folder: usize) -> String {
-        self.disks()[folder].list().unwrap().into_iter().find(|name| is_home(name)).unwrap()
+    /// The name of the write-ahead log's file in that folder.
+    pub fn wal_in(&self, folder: usize) -> String {
+        self.disks()[folder].list().unwrap().into_iter().find(|name| is_wal(name)).unwrap()
     }
 
-    pub fn read_home(&self, folder: usize) -> Vec<u8> {
-        self.disks()[folder].image().remove(&self.home_in(folder)).unwrap()
+    pub fn read_wal(&self, folder: usize) -> Vec<u8> {
+        self.disks()[folder].image().remove(&self.wal_in(folder)).unwrap()
     }
 
-    pub fn harm_home(&self, folder: usize, harm: impl Fn(&mut Vec<u8>)) {
-        self.disks()[folder].corrupt(&self.home_in(folder), harm);
+    pub fn harm_wal(&self, folder: usize, harm: impl Fn(&mut Vec<u8>)) {
+        self.disks()[folder].corrupt(&self.wal_in(folder), harm);
     }
 
-    pub fn remove_home(&self, folder: usize) {
-        self.disks()[folder].remove(&self.home_in(folder)).unwrap();
+    pub fn remove_wal(&self, folder: usize) {
+        self.disks()[folder].remove(&self.wal_in(folder)).unwrap();
     }
 
     /// Where that file has the stolen key's revocation.
     pub fn place_in(&self, folder: usize) -> usize {
-        self.read_home(folder).windows(32).position(|window| window == self.stolen().key().0).unwrap()
+        self.read_wal(folder).windows(32).position(|window| window == self.stolen().key().0).unwrap()
     }
 }
 
-pub fn is_home(name: &str) -> bool {
+pub fn is_wal(name: &str) -> bool {
     name.contains("home") && name != "home-made"
 }

@@ -30,7 +30,7 @@ use crate::output::{self, ProgressDisplay};
 const TICKET_BYTES: usize = 1500;
 /// About 500 revocations. They come before their keys' enrollments, so twice as many would make `import` ask.
 const FIRST_PART_BYTES: usize = 100_000;
-const ORPHANS_IN_PART: usize = 1000;
+const UNATTACHED_IN_PART: usize = 1000;
 const MAX_TURNED_ROUND: usize = 32;
 
 pub fn export(context: &Context, args: &Export) -> Result<Exit> {
@@ -114,7 +114,7 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
         Ok(())
     })?;
     // Last, so that it has those of keys that were cut off meanwhile.
-    for part in client.export_orphans()?.chunks(ORPHANS_IN_PART) {
+    for part in client.export_orphans()?.chunks(UNATTACHED_IN_PART) {
         writer.part(part).at(path)?;
         facts += part.len() as u64;
     }

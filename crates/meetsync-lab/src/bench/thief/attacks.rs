@@ -8,7 +8,7 @@ use meetsync::meeting::wire::{Message, WireSpan};
 use meetsync::store::Usage;
 use meetsync::store::address::{self, Span, Tier};
 
-use super::caller::{Caller, MAX_LAST_WORDS, Speech, copies, speeches};
+use super::caller::{Caller, MAX_FINAL_REVOCATIONS, Speech, copies, speeches};
 use super::forger::Forger;
 use crate::bench::ground::Batch;
 use crate::catalog::{FactRef, FactSet, KeyRef};
@@ -26,8 +26,8 @@ pub enum Attack {
     DeadSponsors,
     /// Likewise, but each sponsor is revoked by itself
     RevokedSponsors,
-    /// Likewise, but the thief is revoked, and repeats it as its last words on many links
-    LastWords,
+    /// Likewise, but the thief is revoked, and repeats it as its final revocations on many links
+    FinalRevocations,
     /// That key is the latest witness when all its sponsors but the last are cut off
     Witness,
     /// That key is a subkey, and all its sponsors stay live, but no roster lists any of them
@@ -86,7 +86,9 @@ impl Attack {
     pub fn plan(self, forger: Forger, allowance: u64, usage: &Usage) -> Result<Plan> {
         let mut plot = Plot { forger, callers: Vec::new(), offered: FactSet::new(), useless: FactSet::new() };
         let suspect = match self {
-            Self::DeadSponsors | Self::RevokedSponsors | Self::LastWords => plot.repeat_a_revocation(self),
+            Self::DeadSponsors | Self::RevokedSponsors | Self::FinalRevocations => {
+                plot.repeat_a_revocation(self)
+            }
             Self::Witness => plot.witness(),
             Self::Unlisted => Ok(plot.sponsored(Role::Subkey)?.slots[0].key),
             Self::LiveSponsors => plot.live_sponsors(),
@@ -110,15 +112,16 @@ impl Plot<'_> {
             (self.forger.stolen, self.sponsored(Role::Device)?);
         let dead = match attack {
             Attack::RevokedSponsors => sponsors,
-            Attack::LastWords => vec![stolen],
+            Attack::FinalRevocations => vec![stolen],
             _ => vec![top],
         };
         dead.into_iter().for_each(|member| _ = self.forger.revoke(member));
         let revocation = self.forger.revoke(slots[0]);
         self.useless.insert(revocation);
         let revocation = self.forger.facts([revocation])?.pop().context("it was not signed")?;
-        if attack == Attack::LastWords {
-            let words = vec![Message::Revocation(revocation.1.bytes().to_vec().into()); MAX_LAST_WORDS];
+        if attack == Attack::FinalRevocations {
+            let words =
+                vec![Message::Revocation(revocation.1.bytes().to_vec().into()); MAX_FINAL_REVOCATIONS];
             self.callers.extend((0..CROWD).map(|_| Caller::repeating(stolen, words.clone())));
         } else {
             self.callers.push(Caller::repeating(stolen, copies(self.forger.catalog(), &revocation)?));
@@ -160,7 +163,7 @@ impl Plot<'_> {
     }
 
     fn eight_sponsors(&mut self, callers: usize) -> Result<KeyRef> {
-        let (above, count) = (self.forger.deep_admin(), Caps::default().marks_per_commit);
+        let (above, count) = (self.forger.deep_admin(), Caps::default().markers_per_commit);
         let sponsors = (0..count).map(|_| self.forger.enroll(above, Role::Admin)).collect_vec();
         let revocations = self.forger.spend(|forger, _| {
             let key = forger.key();

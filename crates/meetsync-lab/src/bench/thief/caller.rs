@@ -17,7 +17,7 @@ use crate::world::Member;
 /// These three are the protocol's limits.
 const MAX_GROUP_FACTS: usize = 10;
 const MAX_MESSAGE_BYTES: usize = 192 << 10;
-pub const MAX_LAST_WORDS: usize = 32;
+pub const MAX_FINAL_REVOCATIONS: usize = 32;
 /// Enough for a commit of the largest size, however they are packed.
 const FACTS_PER_MEETING: usize = 4096;
 /// The victim answers questions between meetings, too.

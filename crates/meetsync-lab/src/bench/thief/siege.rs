@@ -133,7 +133,7 @@ impl Siege<'_> {
             let start = Instant::now();
             let has_work = || {
                 callers.iter().any(|(caller, thread)| caller.refrain.is_none() && !thread.is_finished())
-                    || self.victim.trust().is_ok_and(|trust| !trust.view().has_all_marks())
+                    || self.victim.trust().is_ok_and(|trust| !trust.view().has_all_markers())
                     || self.victim.needs_maintenance()
             };
             while start.elapsed() < self.least || (start.elapsed() < 3 * self.least && has_work()) {

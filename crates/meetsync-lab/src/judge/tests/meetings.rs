@@ -149,7 +149,7 @@ fn junk_that_is_cut_off_may_not_be_taken_even_beside_other_meetings() {
 }
 
 #[test]
-fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_orphan_and_no_other() {
+fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_unattached_revocation_and_no_other() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "second sponsor"]);
     let (first, second) = ("shared revoked", "shared revoked again");
     let all = [&common[..], &[first, second, "d5 revoked"]].concat();
@@ -163,16 +163,16 @@ fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_orphan_and_no_
 }
 
 #[test]
-fn a_meeting_brings_512_orphans_of_one_subtree_and_2048_more_from_a_partial_device() {
+fn a_meeting_brings_512_unattached_revocations_of_one_subtree_and_2048_more_from_a_partial_device() {
     let scenario = super::SCENARIO.replace(r#"3, "shape": "enrollments""#, r#"5200, "shape": "revocations""#);
     for (partial, most) in [("d1", 512 + 2048), ("d0", 512)] {
         let judge =
             Judge::of(&scenario, |header| _ = header.keep.insert("r0/t3".into(), vec![partial.into()]));
         let broken = |count| {
             let (up, flood) = (Instant::now(), judge.facts(&["flood"]));
-            let orphans = flood.iter().filter(|&fact| judge.script.catalog[fact].is_revocation());
+            let unattached = flood.iter().filter(|&fact| judge.script.catalog[fact].is_revocation());
             let mut taker = judge.side(0, &["flooder revoked"], &[], up);
-            taker.gain(up, orphans.take(count).collect());
+            taker.gain(up, unattached.take(count).collect());
             let sides = [taker, judge.side(1, &["flooder revoked", "flood"], &[], up)];
             Observation::new(&judge.script, sides, call(up, Claim::Cut)).broken_promises()
         };

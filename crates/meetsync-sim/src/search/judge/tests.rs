@@ -151,9 +151,9 @@ fn only_the_senders_answer_about_a_named_key_is_excused() {
 }
 
 #[test]
-fn orphans_are_excused_only_if_offered_and_within_their_bounds() {
+fn unattached_revocations_are_excused_only_if_offered_and_within_their_bounds() {
     let puppet = |number| THIEF.member().recruit_on(0, &format!("puppet {number}")[..], Role::Device);
-    let puppets = (0..=ORPHANS_BELOW_ONE_KEY).map(puppet).collect_vec();
+    let puppets = (0..=UNATTACHED_BELOW_ONE_KEY).map(puppet).collect_vec();
     let thief = THIEF.member();
     let excess = |count: usize, are_known: bool, is_one_signer: bool, serials: u32| {
         let mut hop = hop(100, 500);
@@ -169,7 +169,7 @@ fn orphans_are_excused_only_if_offered_and_within_their_bounds() {
         breaches(hop)
     };
     let one = [(Objective::CutOffFacts, 1.0)];
-    for (most, is_one_signer) in [(ORPHANS_BY_ONE_SIGNER, true), (ORPHANS_BELOW_ONE_KEY, false)] {
+    for (most, is_one_signer) in [(UNATTACHED_BY_ONE_SIGNER, true), (UNATTACHED_BELOW_ONE_KEY, false)] {
         assert_eq!(excess(most, false, is_one_signer, 1), []);
         assert_eq!(excess(most + 1, false, is_one_signer, 1), one);
         assert_eq!(excess(most + 1, true, is_one_signer, 1), []);

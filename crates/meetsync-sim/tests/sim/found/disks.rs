@@ -1,6 +1,6 @@
 //! Crashes, damage, repairs and the second copy.
 
-use meetsync_sim::node::home::is_home;
+use meetsync_sim::node::wal::is_wal;
 
 use super::*;
 use meetsync_admin::DeviceExt;
@@ -91,11 +91,11 @@ fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Check
 }
 
 #[test]
-fn nor_one_that_took_it_back_from_the_home() -> Checked {
+fn nor_one_that_took_it_back_from_the_wal() -> Checked {
     repair_under_an_open_meeting(true)
 }
 
-fn repair_under_an_open_meeting(is_at_home: bool) -> Checked {
+fn repair_under_an_open_meeting(is_in_wal: bool) -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("north")?, script.node("admin-a")?];
     let thief = GENESIS.member("admin-a");
@@ -103,10 +103,10 @@ fn repair_under_an_open_meeting(is_at_home: bool) -> Checked {
     let before = nodes[0].disk.image();
     nodes[0].add(&script.revocation("north", thief))?;
     nodes[0].maintain(10)?;
-    if !is_at_home {
-        // As the home is once it has been emptied.
+    if !is_in_wal {
+        // As the write-ahead log is once it has been emptied.
         nodes[0].stop(DiskFault::Kill);
-        for (name, bytes) in before.iter().filter(|(name, _)| is_home(name)) {
+        for (name, bytes) in before.iter().filter(|(name, _)| is_wal(name)) {
             nodes[0].disk.corrupt(name, |file| file.clone_from(bytes));
         }
         nodes[0].start(Device::open)?;
@@ -123,7 +123,7 @@ fn repair_under_an_open_meeting(is_at_home: bool) -> Checked {
     victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
     victim.maintain(10)?;
     assert!(!victim.observer.is_unreadable);
-    assert_eq!(victim.observer.model.revoked.contains(&thief.key()), is_at_home);
+    assert_eq!(victim.observer.model.revoked.contains(&thief.key()), is_in_wal);
 
     while link.is_open() && link.step(&mut nodes)? {}
     assert_eq!(link.outcomes()[0], Outcome::Cut);
@@ -252,7 +252,7 @@ fn the_time_that_a_meeting_takes_to_try_the_log_is_not_held_against_the_peer() -
     Ok(())
 }
 
-/// Those beyond the first 224 come in another kind of message, and wait in the home although they were once stored.
+/// Those beyond the first 224 come in another kind of message, and wait in the write-ahead log although they were once stored.
 #[test]
 fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Checked {
     for seed in 0..12 {
@@ -274,7 +274,7 @@ fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Ch
     Ok(())
 }
 
-/// The admin's revocation crosses first. The peer then drops the subkey's, which is no orphan at the carrier.
+/// The admin's revocation crosses first. The peer then drops the subkey's, which is no unattached revocation at the carrier.
 fn meet_a_carrier_of_two_revocations(is_disk_full: bool) -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("root-1")?, script.node("root-0")?];
@@ -303,7 +303,7 @@ fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked 
 #[test]
 fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> Checked {
     let mut script = Script::new(0);
-    script.caps.home_bytes = 600;
+    script.caps.wal_bytes = 600;
     let mut nodes = [script.node("root-0")?, script.node("root-1")?];
     let lost = ["phone-b1", "phone-c1", "phone-c2"].map(|name| GENESIS.member(name));
     lost.iter().try_for_each(|key| nodes[0].add(&key.chain))?;
@@ -323,9 +323,9 @@ fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> C
     nodes[0].add(&[roster])
 }
 
-/// With one disk the home has one file, and maintenance writes over its label.
+/// With one disk the write-ahead log has one file, and maintenance writes over its label.
 #[test]
-fn a_kill_that_tears_the_homes_label_costs_no_catching_up() {
+fn a_kill_that_tears_the_wals_label_costs_no_catching_up() {
     let story = |seed, operations| {
         let mut script = Script::new(seed);
         let mut node = script.node("root-0")?;
@@ -343,7 +343,7 @@ fn a_kill_that_tears_the_homes_label_costs_no_catching_up() {
 
 /// Bug 875. The disk takes the record, and from some write on nothing else.
 #[test]
-fn a_lone_home_acknowledges_nothing_that_its_label_does_not_count() -> Checked {
+fn a_lone_wal_acknowledges_nothing_that_its_label_does_not_count() -> Checked {
     let mut acknowledged = 0;
     for writes in 0..5 {
         let mut script = Script::new(0);
@@ -356,9 +356,9 @@ fn a_lone_home_acknowledges_nothing_that_its_label_does_not_count() -> Checked {
         acknowledged += usize::from(node.observer.model.revoked.contains(&stolen.key()));
         node.stop(DiskFault::PowerLoss);
         node.disk.stop_failing();
-        let home = node.disk.list().unwrap().into_iter().find(|name| is_home(name)).unwrap();
-        node.disk.spoil(&home, 4100);
-        node.note_bad_sector(&format!("{home} at 4100"));
+        let wal = node.disk.list().unwrap().into_iter().find(|name| is_wal(name)).unwrap();
+        node.disk.spoil(&wal, 4100);
+        node.note_bad_sector(&format!("{wal} at 4100"));
         node.start(Device::open)?;
     }
     assert!((1..5).contains(&acknowledged));

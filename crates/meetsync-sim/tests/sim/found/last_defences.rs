@@ -22,15 +22,15 @@ fn a_repair_loses_no_record_to_reads_that_fail_for_a_time() -> Checked {
     Ok(())
 }
 
-/// The holder has no room for their enrollments, and names too few of its orphans.
+/// The holder has no room for their enrollments, and names too few of its unattached revocations.
 #[test]
 fn every_trusted_key_is_asked_about_where_the_peer_is_full() -> Checked {
     for holder in 0..2 {
         let mut script = Script::new(0);
         script.caps = Caps {
-            orphans_per_group: 1,
-            orphans_per_offer: 1,
-            orphan_pages: 0,
+            unattached_per_group: 1,
+            unattached_per_offer: 1,
+            unattached_pages: 0,
             probes_per_subtree: 1,
             probes_per_meeting: 1,
             ..script.caps

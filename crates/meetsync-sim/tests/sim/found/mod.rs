@@ -3,15 +3,15 @@
 
 mod disks;
 mod forgetting;
-mod full_homes;
+mod full_wals;
 mod heads;
 mod held_back;
 mod last_defences;
 mod limits;
 mod meetings;
 mod once_seeds;
-mod remnants;
 mod resuming;
+mod undecodable;
 mod unstored;
 
 use std::io::ErrorKind;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meetsync::{Platform, Provenance, provision};
 use meetsync_sim::fleet::snapshots::provision_node;
 use meetsync_sim::link::liar::Lie;
-use meetsync_sim::node::home::is_home;
+use meetsync_sim::node::wal::is_wal;
 
 use super::*;
 
@@ -86,17 +86,17 @@ fn a_witness_with_a_second_sponsor_clears_the_first_while_a_skipped_subtree_stay
 /// The alarm may stand for the device's own revocation, and a device that is shut out answers nothing.
 #[test]
 fn an_alarm_ends_even_the_no_for_a_revoked_key() -> Checked {
-    overflow_the_home(0, false)
+    overflow_the_wal(0, false)
 }
 
 #[test]
 fn control_names_in_its_place_end_no_answer() -> Checked {
-    overflow_the_home(Caps::default().name_bytes, true)
+    overflow_the_wal(Caps::default().name_bytes, true)
 }
 
-fn overflow_the_home(name_bytes: usize, answers: bool) -> Checked {
+fn overflow_the_wal(name_bytes: usize, answers: bool) -> Checked {
     let mut script = Script::new(0);
-    (script.caps.home_bytes, script.caps.name_bytes) = (300, name_bytes);
+    (script.caps.wal_bytes, script.caps.name_bytes) = (300, name_bytes);
     let (stolen, mut nodes) =
         (GENESIS.member("phone-a2"), [script.node("standby-a")?, script.node("north")?]);
     nodes[0].add(&script.revocation("north", stolen))?;
@@ -146,7 +146,7 @@ fn a_device_awaits_what_it_declined_in_the_call_that_it_died_in() -> Checked {
 
 /// The witness gets the revocation from the device, whose disk was full, and so keeps back what it has cut off.
 #[test]
-fn a_device_catches_up_without_what_a_revocation_in_its_home_has_cut_off() -> Checked {
+fn a_device_catches_up_without_what_a_revocation_in_its_wal_has_cut_off() -> Checked {
     let mut script = Script::new(0);
     let stolen = GENESIS.member("standby-a");
     let below = script.enroll(stolen, "below", Role::Device);
@@ -169,7 +169,7 @@ fn a_device_catches_up_without_what_a_revocation_in_its_home_has_cut_off() -> Ch
 }
 
 #[test]
-fn its_own_root_needs_no_second_word_while_the_disk_does_not_take_its_chain() -> Checked {
+fn its_own_root_needs_no_independent_witness_while_the_disk_does_not_take_its_chain() -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("phone-b1")?, script.node("root-0")?];
     let ([node, root], snapshot) = (&mut nodes, FaultyDisk::new(script.rng.fork()));
@@ -218,7 +218,7 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_lengthens_its_timeouts() 
 }
 
 #[test]
-fn a_revocation_that_a_failed_provisioning_has_left_in_the_home_is_passed_on() -> Checked {
+fn a_revocation_that_a_failed_provisioning_has_left_in_the_wal_is_passed_on() -> Checked {
     let mut passed_on = 0;
     for (seed, after) in itertools::iproduct!(0..4, 0..40) {
         let mut script = Script::new(seed);
@@ -228,8 +228,8 @@ fn a_revocation_that_a_failed_provisioning_has_left_in_the_home_is_passed_on() -
         nodes[1].disk.fail_after(after, DiskFault::Error);
         provision_node(&mut nodes, [0, 1], &mut script.rng)?;
         nodes[1].disk.stop_failing();
-        let home = nodes[1].disk.image().into_iter().find(|(name, _)| is_home(name));
-        if home.is_some_and(|(_, bytes)| !script.env.registry.spot(&bytes).is_empty()) {
+        let wal = nodes[1].disk.image().into_iter().find(|(name, _)| is_wal(name));
+        if wal.is_some_and(|(_, bytes)| !script.env.registry.spot(&bytes).is_empty()) {
             // The commit that failed is torn, and there is no room for another.
             nodes[1].disk.corrupt("facts-000000000000", Vec::clear);
             nodes[1].disk.leave_free(0);

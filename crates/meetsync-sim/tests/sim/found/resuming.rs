@@ -35,7 +35,7 @@ impl Script {
 }
 
 #[test]
-fn a_kill_at_rest_costs_nothing_and_a_boot_no_second_word() -> Checked {
+fn a_kill_at_rest_costs_nothing_and_a_boot_no_independent_witness() -> Checked {
     let ([mut phone, _], tablet) = Script::new(0).at_rest()?;
     let question = Question::Trusted(tablet.key());
     phone.kill_at_rest(std::slice::from_ref(&question))?;
@@ -58,10 +58,10 @@ fn no_note_outlasts_a_boot() -> Checked {
 }
 
 #[test]
-fn a_store_with_an_old_seal_waits_for_a_second_word_after_a_boot() -> Checked {
+fn a_store_with_an_old_stamp_waits_for_an_independent_witness_after_a_boot() -> Checked {
     let mut script = Script::new(0);
     let (mut nodes, tablet) = script.at_rest()?;
-    nodes[0].boot_with_old_seal()?;
+    nodes[0].boot_with_old_stamp()?;
     script.meet(&mut nodes, |_| Ok(()))?;
     assert!(!nodes[0].ask(&Question::Trusted(tablet.key()))?);
     Ok(())
@@ -99,7 +99,7 @@ fn a_revocation_that_no_disk_took_brings_no_yes_after_a_kill() -> Checked {
         let second = phone.second_disk.clone().unwrap();
         if steps > 0 {
             second.let_writes_succeed();
-            // The note fits, and a new home does not.
+            // The note fits, and a new write-ahead log does not.
             second.leave_free(2000);
             second.fail_after(steps - 1, fault);
             phone.maintain(1)?;
@@ -111,7 +111,7 @@ fn a_revocation_that_no_disk_took_brings_no_yes_after_a_kill() -> Checked {
 }
 
 #[test]
-fn nor_if_the_disks_take_the_seals_and_a_new_note() -> Checked {
+fn nor_if_the_disks_take_the_stamps_and_a_new_note() -> Checked {
     let mut script = Script::new(0);
     let ([mut phone, _], tablet) = script.at_rest()?;
     phone.disks().for_each(|disk| disk.fail_writes_to(&["facts-", "home-"]));
@@ -167,12 +167,12 @@ fn and_so_is_an_enrollment() -> Checked {
     Ok(())
 }
 
-/// The first node has no room for the orphan, so a round ends in `Same` although the revoked keys differ.
+/// The first node has no room for the unattached revocation, so a round ends in `Same` although the revoked keys differ.
 #[test]
-fn a_round_of_orphans_does_not_speak_for_a_later_enrollment() -> Checked {
+fn a_round_of_unattached_revocations_does_not_speak_for_a_later_enrollment() -> Checked {
     for witness in [0, 1] {
         let mut script = Script::new(0);
-        script.caps.orphans_per_signer = 1;
+        script.caps.unattached_per_signer = 1;
         let mut nodes = [script.phone("root-0")?, script.phone("root-1")?];
         let admin = script.enroll(GENESIS.member("root-1"), "admin", Role::Admin);
         let keys = ["one", "other"].map(|name| script.enroll(&admin, name, Role::Device));
@@ -192,7 +192,7 @@ fn a_round_of_orphans_does_not_speak_for_a_later_enrollment() -> Checked {
 #[test]
 fn nor_does_a_witness_that_had_no_room_for_the_revocation() -> Checked {
     let mut script = Script::new(0);
-    script.caps.home_bytes = 1;
+    script.caps.wal_bytes = 1;
     let (mut nodes, _) = script.at_rest()?;
     let late = script.enroll(GENESIS.member("root-1"), "late", Role::Device);
     nodes[1].disk.leave_free(0);

@@ -132,7 +132,7 @@ impl Device {
             |scopes: &[Scope]| settled.context(scopes).map(|it| AnswerContext { news_within: self.1, ..it });
         let context = context_for(&[])?;
         let answer = question(&context);
-        if !matches!(answer, Err(Error::Stale(_))) || !settled.has_team_words() {
+        if !matches!(answer, Err(Error::Stale(_))) || !settled.has_team_agreements() {
             return answer;
         }
         let mut scopes = Vec::from_iter(team.cloned());

@@ -22,7 +22,7 @@ impl Device {
     ) -> Result<Result<Duration, Staleness>, Error> {
         let is_excluded = self.is_excluded(trust).and_then(|seems_so| {
             let is_only_remembered =
-                || !agreements.was_refused && self.0.ledger.seals().remembers_revocations();
+                || !agreements.was_refused && self.0.ledger.stamps().remembers_revocations();
             Ok(seems_so && !(is_only_remembered() && self.is_cut_off_by_old_chain(trust)?))
         });
         let condition = Condition {
@@ -63,7 +63,7 @@ impl Device {
     /// Whether peers refuse this device although its store trusts its key: the disk has declined the revocations
     /// that cut it off, or it is left only with an enrollment as a subkey.
     fn has_lost_membership(&self, trust: &Trust) -> Result<bool, Error> {
-        let (key, declined) = (self.key(), self.0.ledger.doubts());
+        let (key, declined) = (self.key(), self.0.ledger.unstored_revocations());
         let is_lost = |grant: &Grant| grant.role == Role::Subkey || declined.is_on(&grant.subtree());
         Ok(match trust.member_grant(&key)? {
             Some(grant) => is_lost(&grant) && trust.live_grants(&key)?.iter().all(is_lost),

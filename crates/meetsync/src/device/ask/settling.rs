@@ -4,18 +4,18 @@
 use crate::device::{Device, Error};
 use crate::fact::Scope;
 use crate::freshness::{Agreements, AnswerContext, Staleness};
-use crate::revocations::{Ahead, Doubts, SecondWord};
+use crate::revocations::{Ahead, IndependentWitness, UnstoredRevocations};
 use crate::store::Subtree;
 use crate::trust::Trust;
 
 /// The device at one moment, with no write due.
 pub(super) struct Settled<'d> {
     device: &'d Device,
-    second_word: SecondWord,
+    independent_witness: IndependentWitness,
     agreements: Agreements,
     was_caught_up: bool,
-    doubted: Subtree,
-    declined: Doubts,
+    unconfirmed_keys: Subtree,
+    declined: UnstoredRevocations,
     ahead: Ahead,
     trust: Trust<'d>,
 }
@@ -28,28 +28,37 @@ impl Device {
         self.check_process()?;
         let ledger = &self.0.ledger;
         // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
-        let second_word = ledger.seals().second_word();
+        let independent_witness = ledger.stamps().independent_witness();
         let agreements = self.0.agreements.lock().clone();
         // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
-        let (was_caught_up, doubted) = self.store().catching_up();
+        let (was_caught_up, unconfirmed_keys) = self.store().catching_up();
         let ahead = ledger.ahead();
         // The same goes for the doubts, of which a device that is not well yet may get more.
-        ledger.home.try_to_get_well(ledger, &self.store().view()?);
+        ledger.wal.try_to_get_well(ledger, &self.store().view()?);
         let (was_well, declined) =
-            (ledger.check_home(&self.store().view()?), ledger.doubts().with(ahead.keys()));
+            (ledger.check_wal(&self.store().view()?), ledger.unstored_revocations().with(ahead.keys()));
         let trust = self.settled_trust()?;
         was_well?;
-        let doubted = doubted.unwrap_or_default();
-        Ok(Settled { device: self, second_word, agreements, was_caught_up, doubted, declined, ahead, trust })
+        let unconfirmed_keys = unconfirmed_keys.unwrap_or_default();
+        Ok(Settled {
+            device: self,
+            independent_witness,
+            agreements,
+            was_caught_up,
+            unconfirmed_keys,
+            declined,
+            ahead,
+            trust,
+        })
     }
 
-    /// The verdicts, once the pending facts and the remnants that are due have been taken in.
+    /// The verdicts, once the pending facts and the undecodable records that are due have been taken in.
     pub(super) fn settled_trust(&self) -> Result<Trust<'_>, Error> {
         self.check_process()?;
         self.store().check_sectors_before_answer(&**self.clock())?;
         loop {
             let trust = self.0.ledger.once_released(|| self.stored_trust())??;
-            if self.0.ledger.settle_remnants(trust.view())? {
+            if self.0.ledger.settle_undecodable(trust.view())? {
                 return Ok(trust);
             }
         }
@@ -61,15 +70,15 @@ impl<'d> Settled<'d> {
         !self.ahead.is_empty()
     }
 
-    pub fn has_team_words(&self) -> bool {
-        !self.agreements.team_words.is_empty()
+    pub fn has_team_agreements(&self) -> bool {
+        !self.agreements.team_agreements.is_empty()
     }
 
-    /// What `freshness` answers from, with the team words about `scopes`. It fails if the device may answer nothing at all.
+    /// What `freshness` answers from, with the team agreements about `scopes`. It fails if the device may answer nothing at all.
     pub fn context(&self, scopes: &[Scope]) -> Result<AnswerContext<'d>, Error> {
         let Self { device, trust, .. } = self;
-        let with_words = self.agreements.with_words_about(scopes);
-        let agreements = with_words.as_ref().unwrap_or(&self.agreements);
+        let with_key_histories = self.agreements.with_key_histories_about(scopes);
+        let agreements = with_key_histories.as_ref().unwrap_or(&self.agreements);
         let left = device.fresh_for(agreements, trust)?.map_err(Error::Stale)?;
         if !self.was_caught_up && !device.answers_early(agreements, trust)? {
             return Err(Error::Stale(Staleness::NotCaughtUp));
@@ -86,15 +95,15 @@ impl<'d> Settled<'d> {
             period,
             date: device.clock().date(),
             news_within: None,
-            doubted: self.doubted.clone(),
+            unconfirmed_keys: self.unconfirmed_keys.clone(),
             suspects: Vec::new(),
             is_only_briefed: !self.was_caught_up,
-            has_lost_past: matches!(self.second_word, SecondWord::AwaitedOnSnapshot(_)),
+            has_lost_past: matches!(self.independent_witness, IndependentWitness::AwaitedOnSnapshot(_)),
             declined: self.declined.clone(),
             ahead: self.ahead.clone(),
             ledger: &device.0.ledger,
         };
-        if self.second_word != SecondWord::Had {
+        if self.independent_witness != IndependentWitness::Had {
             context.suspects = context.find_suspects(&device.above_suspicion(trust)?)?;
         }
         Ok(context)

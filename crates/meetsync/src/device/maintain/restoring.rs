@@ -6,7 +6,7 @@ use crate::device::meet::datagram;
 use crate::device::{CallerError, Device, Error};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Refusal};
-use crate::revocations::{HomeRecord, Origin};
+use crate::revocations::{Origin, WalRecord};
 use crate::store::{Keep, View};
 use crate::{meeting, store};
 
@@ -16,7 +16,7 @@ impl Device {
     pub fn is_waiting_for_disk(&self) -> bool {
         let ledger = &self.0.ledger;
         self.check_process().is_ok()
-            && (ledger.home.is_behind()
+            && (ledger.wal.is_behind()
                 || self.owed_writes_at().is_some()
                 || ledger.lacks_own_chain()
                 || ledger.migration_due_at().is_some())
@@ -34,9 +34,9 @@ impl Device {
     /// undecodable records that wait in the old one for lost enrollments, and takes back those that it can decode. It
     /// counts as compacted or repaired if the old store does.
     #[doc(hidden)]
-    pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
-        self.store().carry_over_remnants(old.store())?;
-        Ok(self.0.ledger.has_remnants_left().map(drop)?)
+    pub fn carry_over_undecodable(&self, old: &Device) -> Result<(), Error> {
+        self.store().carry_over_undecodable(old.store())?;
+        Ok(self.0.ledger.has_undecodable_left().map(drop)?)
     }
 
     /// Call this on a store that is to replace the store of `old`, to give it these facts of the old one. If the new
@@ -65,7 +65,7 @@ impl Device {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }
         self.0.ledger.migrate();
-        if let Err(error) = self.0.ledger.home.apply(&self.0.ledger) {
+        if let Err(error) = self.0.ledger.wal.apply(&self.0.ledger) {
             tracing::warn!(%error, "could not yet put the latest revocations in force");
         }
         // Pending facts may be overdue without a marker file: a repair leaves none, a snapshot has none, and the file
@@ -84,12 +84,12 @@ impl Device {
         if let Err(error) = self.0.ledger.fill_second_copy() {
             tracing::error!(%error, "could not fill the second copy of the revocations");
         }
-        self.0.ledger.home.maintain(&self.0.ledger);
+        self.0.ledger.wal.maintain(&self.0.ledger);
     }
 
     /// Returns whether a search was due. A search that fails is repeated after the next commit or start.
-    pub(in crate::device) fn take_back_remnants(&self) -> bool {
-        self.0.ledger.take_back_remnants().unwrap_or_else(|error| {
+    pub(in crate::device) fn take_back_undecodable(&self) -> bool {
+        self.0.ledger.take_back_undecodable().unwrap_or_else(|error| {
             tracing::warn!(%error, "could not take back the facts that referred to lost enrollments");
             true
         })
@@ -97,7 +97,7 @@ impl Device {
 
     /// The uptime at which to try again with the small files that the disk has not taken.
     fn owed_writes_at(&self) -> Option<Duration> {
-        self.0.ledger.seals().retry_at().into_iter().chain(self.0.ledger.awaited_save_at()).min()
+        self.0.ledger.stamps().retry_at().into_iter().chain(self.0.ledger.awaited_save_at()).min()
     }
 
     pub(in crate::device) fn are_owed_writes_due(&self) -> bool {
@@ -105,7 +105,7 @@ impl Device {
     }
 
     pub(super) fn make_owed_writes(&self) {
-        self.0.ledger.seals().retry(self.store());
+        self.0.ledger.stamps().retry(self.store());
         self.0.ledger.retry_saving_awaited();
     }
 
@@ -116,11 +116,11 @@ impl Device {
             self.make_owed_writes();
         }
         let has_stored = ledger.retry_own_chain() | ledger.migrate();
-        ledger.home.maintain(ledger) || has_stored
+        ledger.wal.maintain(ledger) || has_stored
     }
 }
 
-pub(in crate::device) fn unpack(view: &View, record: &HomeRecord) -> store::Result<Vec<Fact>> {
+pub(in crate::device) fn unpack(view: &View, record: &WalRecord) -> store::Result<Vec<Fact>> {
     match record.origin {
         Origin::Announcement => meeting::unpack_announced(view, &record.bytes),
         Origin::Datagram => datagram::unpack_kept(view, &record.bytes).map(Vec::from_iter),

@@ -1,6 +1,6 @@
 //! Lets a killed app go on answering: at rest the device notes its agreements, and the next start takes them back.
 //!
-//! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the seals, the log and
+//! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the folder stamps, the log and
 //! all that the device knows itself to lack, and is dropped unless the start finds the same. `ingest/note.rs` keeps the file
 //! away while anything arrives, and `journal/decisions/resuming.md` has the reasons.
 
@@ -20,7 +20,7 @@ pub(in crate::device) struct LeftNote {
     called_revoked: Vec<(CalledRevoked, Duration)>,
     last_uncompared: Option<Duration>,
     /// As this start has found them, before it renewed them.
-    seals: [Vec<u8>; 2],
+    stamps: [Vec<u8>; 2],
 }
 
 impl LeftNote {
@@ -31,7 +31,13 @@ impl LeftNote {
         ledger.note = Some(note);
         let (stamp, bytes) = left?;
         let (agreements, called_revoked, last_uncompared) = postcard::from_bytes(&bytes).ok()?;
-        Some(Self { stamp, agreements, called_revoked, last_uncompared, seals: ledger.seals().identities()? })
+        Some(Self {
+            stamp,
+            agreements,
+            called_revoked,
+            last_uncompared,
+            stamps: ledger.stamps().identities()?,
+        })
     }
 }
 
@@ -55,14 +61,14 @@ impl Drop for OpenMeeting {
 }
 
 impl Device {
-    /// To be called once the store has been given all that the second copy and the home hold.
+    /// To be called once the store has been given all that the second copy and the write-ahead log hold.
     pub(in crate::device) fn resume(&self, left: LeftNote) {
         let Ok(view) = self.store().view() else { return };
         let boots = [self.clock().boot(), self.clock().boot_of_last_process()];
         if boots
             .into_iter()
             .flatten()
-            .any(|boot| self.stamp(&left.seals, boot).ok().flatten() == Some(left.stamp))
+            .any(|boot| self.stamp(&left.stamps, boot).ok().flatten() == Some(left.stamp))
             && !self.clock().may_have_expired(&left.stamp)
             && self.make_room_for_agreements().is_ok()
         {
@@ -89,9 +95,9 @@ impl Device {
         let stamp = self
             .0
             .ledger
-            .seals()
+            .stamps()
             .identities()
-            .and_then(|seals| self.stamp(&seals, self.clock().boot()?).ok()?);
+            .and_then(|stamps| self.stamp(&stamps, self.clock().boot()?).ok()?);
         let Some((stamp, Ok(bytes))) = stamp.map(|stamp| (stamp, self.agreements_to_note())) else {
             return self.0.ledger.remove_note();
         };
@@ -100,10 +106,10 @@ impl Device {
         }
     }
 
-    /// `None` while the device waits for a second word, which it tracks by all its agreements.
-    fn stamp(&self, seals: &[Vec<u8>; 2], boot: Vec<u8>) -> Result<Option<Stamp>, Error> {
+    /// `None` while the device waits for an independent witness, which it tracks by all its agreements.
+    fn stamp(&self, stamps: &[Vec<u8>; 2], boot: Vec<u8>) -> Result<Option<Stamp>, Error> {
         let (ledger, trust) = (&self.0.ledger, self.trust()?);
-        if !(ledger.seals().is_vouched_for() && self.store().is_confirmed()) {
+        if !(ledger.stamps().is_vouched_for() && self.store().is_confirmed()) {
             return Ok(None);
         }
         let view = trust.view();
@@ -111,8 +117,9 @@ impl Device {
         let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
         let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
-        let lacking = (ledger.doubts().to_bytes(), ledger.all_awaited(), self.store().uncompared_peers());
-        let all = packed(&(self.key(), boot, seals, facts, lacking));
+        let lacking =
+            (ledger.unstored_revocations().to_bytes(), ledger.all_awaited(), self.store().uncompared_peers());
+        let all = packed(&(self.key(), boot, stamps, facts, lacking));
         Ok(Some(blake3::derive_key(
             concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),
             &all,

@@ -66,7 +66,7 @@ impl Device {
         let (now, scrub_at) = (self.clock().uptime(), self.scrub_plan().due_at);
         // If the check of the second copy is overdue, it has failed, and another timer retries it.
         let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
-        let first = copy_at.into_iter().chain(self.0.ledger.home.check_at()).fold(scrub_at, Duration::min);
+        let first = copy_at.into_iter().chain(self.0.ledger.wal.check_at()).fold(scrub_at, Duration::min);
         first.saturating_sub(now).clamp(SOONEST, EVERY)
     }
 
@@ -121,7 +121,7 @@ impl Device {
         plan.due_at = now + EVERY;
         let cursor = plan.cursor;
         drop(plan);
-        self.0.ledger.home.scrub();
+        self.0.ledger.wal.scrub();
         let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
         let read = || self.store().right_of_way().as_bulk(|| read_part(&view, cursor));
         let scrubbed = self.store().check_sectors_aside().and_then(|()| read()).and_then(|next| {

@@ -68,10 +68,10 @@ impl Device {
         let before = self.briefing(trust)?;
         // A revoked device whose sponsor is revoked or cut off has no marker, so its revocation must cross as an
         // unattached one. A briefing that has lapsed has brought those already.
-        let has_orphans = agreement.has_orphans || self.store().briefing().is_some();
+        let has_unattached = agreement.has_unattached || self.store().briefing().is_some();
         let mut briefed = of_members.clone();
         briefed.insert(Tier::RevokedMembers.span());
-        let is_briefed = before.is_some() || (has_orphans && briefs_on(&briefed));
+        let is_briefed = before.is_some() || (has_unattached && briefs_on(&briefed));
         let mut briefing = match before.clone() {
             Some(briefing) => briefing,
             None if briefs_on(&of_members) => {

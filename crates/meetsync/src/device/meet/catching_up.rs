@@ -1,4 +1,4 @@
-//! Decides when a device has caught up, and which keys still need an independent witness. `freshness/second_word.rs`
+//! Decides when a device has caught up, and which keys still need an independent witness. `freshness/independent_witness.rs`
 //! has the rule.
 
 use itertools::Itertools;
@@ -39,9 +39,9 @@ impl Device {
         }
         self.0.ledger.release_overdue()?;
         self.0.ledger.mark_caught_up(&trust, None)?;
-        self.0.ledger.seals().set_repeats(self.store(), Subtree::default())?;
-        self.0.ledger.seals().set_provided_by(self.store(), Subtree::default())?;
-        self.0.ledger.seals().mark_vouched_for(self.store());
+        self.0.ledger.stamps().set_repeats(self.store(), Subtree::default())?;
+        self.0.ledger.stamps().set_provided_by(self.store(), Subtree::default())?;
+        self.0.ledger.stamps().mark_vouched_for(self.store());
         self.store().notify();
         Ok(())
     }
@@ -63,7 +63,7 @@ impl Device {
         if self.0.ledger.alarm().is_none() && !has_ended_waits {
             self.0.ledger.close_gap();
         }
-        self.0.ledger.home.clear_alarm()?;
+        self.0.ledger.wal.clear_alarm()?;
         if self.store().has_unmended_loss() {
             self.store().mark_loss_mended()?;
         }
@@ -83,14 +83,14 @@ impl Device {
             return Ok(());
         }
         let is_new = self.store().is_made_with(&self.key());
-        self.note_repeated(trust, agreement, self.0.ledger.seals().has_heard_nobody(self.store()))?;
+        self.note_repeated(trust, agreement, self.0.ledger.stamps().has_heard_nobody(self.store()))?;
         if self.store().is_confirmed() {
             return Ok(());
         }
         // A witness is not an independent witness for a subtree whose facts it has not handed back.
         let witness: Subtree =
             unvouched.iter().chain(&agreement.skipped).chain(agreement.sources()).copied().unique().collect();
-        let remembers = self.0.ledger.seals().remembers_revocations();
+        let remembers = self.0.ledger.stamps().remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         let own_root = self.own_root(trust)?;
         // A second copy that failed to take a revocation may not show it, so it clears no other keys.
@@ -99,13 +99,13 @@ impl Device {
             is_new || (is_own && !unvouched.contains(key))
         };
         let still_common = shared_part(before.as_ref().unwrap_or(&witness), &witness);
-        let doubted: Subtree = still_common.iter().copied().filter(|key| !is_exempt(key)).collect();
-        if before.as_ref() == Some(&doubted) {
+        let unconfirmed_keys: Subtree = still_common.iter().copied().filter(|key| !is_exempt(key)).collect();
+        if before.as_ref() == Some(&unconfirmed_keys) {
             return Ok(());
         }
         // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self.0.ledger.mark_caught_up(trust, Some(doubted).filter(|keys| !keys.is_empty()))?)
+        Ok(self.0.ledger.mark_caught_up(trust, Some(unconfirmed_keys).filter(|keys| !keys.is_empty()))?)
     }
 
     /// Makes a partial device a witness for the heads of all scopes, once it has received the heads of a witness that
@@ -132,7 +132,7 @@ impl Device {
     /// that snapshot's signer for good.
     fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
         let so_far =
-            if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.seals().repeats() };
+            if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.stamps().repeats() };
         // Otherwise a peer that has lost its past would get its own knowledge back, and take this device for the
         // independent witness that it waits for.
         let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
@@ -142,7 +142,7 @@ impl Device {
             exempt.extend(roots.iter().filter(|_| roots.contains(&self.key())));
             let keys =
                 shared_part(&so_far, &agreement.witness).iter().copied().filter(|key| !exempt.contains(key));
-            self.0.ledger.seals().set_repeats(self.store(), keys.collect())?;
+            self.0.ledger.stamps().set_repeats(self.store(), keys.collect())?;
         }
         Ok(())
     }
@@ -150,7 +150,7 @@ impl Device {
     /// Handles an agreement with a peer that has caught up but is not yet confirmed, and returns whether the agreement
     /// counts for this device's answers. Without this, a fleet in which many devices lost their stores at once might
     /// never recover by meeting.
-    pub(in crate::device) fn take_word_in_doubt(
+    pub(in crate::device) fn take_unconfirmed_agreement(
         &self,
         trust: &Trust,
         agreement: &Agreement,
@@ -161,11 +161,11 @@ impl Device {
             // The only witnesses of the last confirmed device are those that have caught up from it. If it has
             // forgotten nothing itself, they are as good as any other peer with no news.
             let is_own_word = hearsay.keys.last() == Some(&self.key());
-            return Ok(is_own_word && ledger.seals().is_vouched_for());
+            return Ok(is_own_word && ledger.stamps().is_vouched_for());
         }
         // One second copy may have missed a revocation. If both devices have their second copies, it is as if neither
         // had been wiped.
-        let both_remember = hearsay.past == Past::Revocations && ledger.seals().remembers_revocations();
+        let both_remember = hearsay.past == Past::Revocations && ledger.stamps().remembers_revocations();
         if both_remember && agreement.is_exhaustive && self.store().is_caught_up() {
             self.catch_up(trust, agreement)?;
             self.store().notify();
@@ -175,24 +175,25 @@ impl Device {
 
     /// Makes a store that was converted from format 12 or 13 wait for an independent witness for its own chain.
     pub(in crate::device) fn doubt_earlier_confirmation(&self) -> Result<(), Error> {
-        let (seals, given) = (self.0.ledger.seals(), &self.0.identity.chain);
-        if !seals.has_earlier_confirmation()? {
+        let (stamps, given) = (self.0.ledger.stamps(), &self.0.identity.chain);
+        if !stamps.has_earlier_confirmation()? {
             return Ok(());
         }
         let chain = match given.last() {
             Some(own) => given.iter().map(Fact::author).chain(own.subject()).collect(),
             None => self.own_chain(&self.trust()?)?,
         };
-        Ok(seals.doubt_earlier_confirmation(self.store(), chain)?)
+        Ok(stamps.doubt_earlier_confirmation(self.store(), chain)?)
     }
 
     /// Ends the wait for independent witnesses on this mount, once complete meetings have vouched for every key.
-    pub(super) fn note_second_word(&self) {
-        let has_every_word = |context: AnswerContext| {
+    pub(super) fn note_independent_witness(&self) {
+        let has_every_key_history = |context: AnswerContext| {
             context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
         };
-        if !self.0.ledger.seals().is_vouched_for() && self.answer_context().is_ok_and(has_every_word) {
-            self.0.ledger.seals().mark_vouched_for(self.store());
+        if !self.0.ledger.stamps().is_vouched_for() && self.answer_context().is_ok_and(has_every_key_history)
+        {
+            self.0.ledger.stamps().mark_vouched_for(self.store());
         }
     }
 
@@ -203,7 +204,7 @@ impl Device {
     /// device's own key and its root. Nor does it clear a root's only neighbour, since that key's thief can leave the
     /// other branches out.
     pub(in crate::device) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
-        let (own, signer) = (self.own_chain(trust)?, self.0.ledger.seals().provided_by());
+        let (own, signer) = (self.own_chain(trust)?, self.0.ledger.stamps().provided_by());
         let own_root = if signer.is_empty() { None } else { self.own_root(trust)? };
         let is_clear = |key: &Key| *key == self.key() || Some(*key) == own_root || !signer.contains(key);
         Ok(own.iter().copied().chain(self.only_neighbour(trust)?).filter(is_clear).collect())
@@ -246,7 +247,7 @@ impl Device {
         let is_subkeys =
             view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);
         let first = match given.first() {
-            Some(top) if is_subkeys || !self.0.ledger.seals().provided_by().is_empty() => {
+            Some(top) if is_subkeys || !self.0.ledger.stamps().provided_by().is_empty() => {
                 Some([top.author()].into_iter().chain(given.iter().filter_map(Fact::subject)).collect())
             }
             _ => view.first_subtree(&self.key())?,

@@ -196,7 +196,7 @@ impl Device {
         }
         // The key has no marker until both facts are held.
         let marked_at = view.get(&grant.id)?.map_or(0, |enrollment| enrollment.at).max(revocation.at);
-        let mark = Tier::of_mark(grant.role).slot(&grant.chain, grant.role, key);
+        let mark = Tier::of_marker(grant.role).slot(&grant.chain, grant.role, key);
         let (mut reach, mut peers) = (self.0.reach.lock(), Vec::new());
         reach.load(view, self.store().disk());
         for proof in reach.slots.iter().flatten() {
@@ -217,7 +217,7 @@ mod tests {
     fn met(sponsor: u8, number: usize) -> Proof {
         Proof {
             peer: [Key([sponsor; 32]), Key(FactId::of(&number.to_le_bytes()).0)].into_iter().collect(),
-            marks: vec![Tier::of_mark(Role::Device).span()],
+            marks: vec![Tier::of_marker(Role::Device).span()],
             log_end: 1,
             cursor: 0,
             date: 0,

@@ -16,7 +16,7 @@ impl Device {
     /// A key above the device needs no proof, since it could as well have revoked it.
     pub(in crate::device) fn note_refusal(&self, own: &OwnChains) {
         let ends_up_to = || -> Result<Option<Duration>, Error> {
-            let (trust, declined) = (self.trust()?, self.0.ledger.doubts());
+            let (trust, declined) = (self.trust()?, self.0.ledger.unstored_revocations());
             if self.is_excluded(&trust)? || self.0.ledger.alarm().is_some() {
                 return Ok(Some(Duration::MAX));
             }
@@ -87,10 +87,10 @@ impl Device {
     /// Records a meeting's agreement if its peer is trusted, and returns whether it did.
     pub(crate) fn record(&self, mut agreement: Agreement) -> Result<bool, Error> {
         self.check_process()?;
-        self.0.ledger.home.unpack_again(&self.0.ledger)?;
+        self.0.ledger.wal.unpack_again(&self.0.ledger)?;
         let trust = self.trust()?;
         let has_ended = self.0.agreements.lock().ended.contains(&agreement.meeting);
-        if has_ended || self.0.ledger.doubts().is_on(&agreement.witness) {
+        if has_ended || self.0.ledger.unstored_revocations().is_on(&agreement.witness) {
             return Ok(false);
         }
         let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();
@@ -98,7 +98,7 @@ impl Device {
             return Ok(false);
         }
         if let Some(hearsay) = agreement.hearsay.as_ref().filter(|hearsay| hearsay.is_in_doubt())
-            && !self.take_word_in_doubt(&trust, &agreement, hearsay)?
+            && !self.take_unconfirmed_agreement(&trust, &agreement, hearsay)?
         {
             return Ok(false);
         }

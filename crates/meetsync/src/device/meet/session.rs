@@ -47,7 +47,7 @@ pub struct Session {
 impl Device {
     /// Starts a meeting on a link that has just come up.
     ///
-    /// While the store is damaged or cannot be read, the meeting only swaps revocations with the home, and is then cut.
+    /// While the store is damaged or cannot be read, the meeting only swaps revocations with the write-ahead log, and is then cut.
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
         self.check_process()?;
         Ok(Session {
@@ -373,7 +373,7 @@ impl Session {
         }
         // Only once, since a peer can have its agreement recorded again at will.
         if is_complete && !self.was_complete.swap(true, Ordering::Relaxed) {
-            self.device.note_second_word();
+            self.device.note_independent_witness();
         }
     }
 }

@@ -103,7 +103,9 @@ impl Attestation {
         let claim =
             Claim { key: self.signer, message: with_keys(message, &self.repeats), signature: self.signature };
         let Some(grant) = trust.member_grant(&self.signer)? else { return Ok(false) };
-        Ok(claim.holds() && !ledger.doubts().is_on(&grant.subtree()) && ledger.alarm().is_none())
+        Ok(claim.holds()
+            && !ledger.unstored_revocations().is_on(&grant.subtree())
+            && ledger.alarm().is_none())
     }
 }
 

@@ -77,7 +77,7 @@ impl Device {
     pub(in crate::device) fn fallen_guardians(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
         let mut fallen = self.given_up(keys)?;
         for key in keys {
-            if self.0.ledger.doubts().is_on(&[*key])
+            if self.0.ledger.unstored_revocations().is_on(&[*key])
                 || self.trust()?.standing(key)?.check_may_guard(*key).is_err()
             {
                 fallen.insert(*key);

@@ -33,17 +33,17 @@ impl Device {
     /// A revocation that the disk has declined counts too.
     pub fn untrusted_asker(&self, plan: &RevocationPlan) -> Result<Option<Standing>, Error> {
         let trust = self.trust()?;
-        let doubts = self.0.ledger.doubts();
+        let unstored_revocations = self.0.ledger.unstored_revocations();
         match trust.standing(&plan.author)? {
-            Standing::Trusted | Standing::Unknown if doubts.is_on(&[plan.author]) => {
+            Standing::Trusted | Standing::Unknown if unstored_revocations.is_on(&[plan.author]) => {
                 Ok(Some(Standing::Revoked))
             }
             Standing::Trusted
-                if !doubts.is_empty()
+                if !unstored_revocations.is_empty()
                     && trust
                         .live_grants(&plan.author)?
                         .iter()
-                        .all(|grant| doubts.is_on(&grant.subtree())) =>
+                        .all(|grant| unstored_revocations.is_on(&grant.subtree())) =>
             {
                 Ok(Some(Standing::CutOff))
             }

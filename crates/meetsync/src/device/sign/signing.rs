@@ -187,7 +187,7 @@ impl Device {
             tracing::debug!(%error, "could not note which later keys of the revoked one were known");
         }
         for key in keys {
-            if let Err(error) = self.repeat_word_of(*key) {
+            if let Err(error) = self.repeat_vouching_of(*key) {
                 tracing::warn!(%error, "could not pass on which earlier keys the revoked one has named");
             }
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::later_keys::LaterKeys;
 use crate::device::{CallerError, Device, Error, RevocationPlan};
 use crate::fact::{Fact, Key};
-use crate::history::earlier_keys::WordIndex;
+use crate::history::earlier_keys::KeyHistoryIndex;
 use crate::history::{Findings, Holdings};
 use crate::trust::Trust;
 
@@ -101,7 +101,8 @@ impl Device {
             devices.push(key);
         }
 
-        let (mut seen, mut index) = (HashSet::<Key>::from_iter(keys.iter().copied()), WordIndex::default());
+        let (mut seen, mut index) =
+            (HashSet::<Key>::from_iter(keys.iter().copied()), KeyHistoryIndex::default());
         let mut all_keys = devices.clone();
         for of in devices {
             // A search that fails must hold up no revocation.

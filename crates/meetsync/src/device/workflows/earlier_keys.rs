@@ -5,10 +5,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
-use crate::fact::word::Word;
+use crate::fact::key_history::KeyHistory;
 use crate::fact::{Body, Fact, Key, Role};
 pub use crate::history::earlier_keys::EarlierKey;
-use crate::history::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED, WordIndex};
+use crate::history::earlier_keys::{KeyHistoryIndex, MAX_READ_EACH, MAX_READ_REVOKED};
 use crate::history::{Findings, Holdings};
 use crate::store::Subtree;
 use crate::ticket::WholeRequest;
@@ -37,13 +37,14 @@ impl Device {
 
     pub(super) fn search_earlier_keys(&self, key: &Key) -> Result<Findings<EarlierKey>, Error> {
         let held = Holdings::of(self.store());
-        Ok(self.trust()?.earlier_keys(&held, &mut WordIndex::default(), key)?)
+        Ok(self.trust()?.earlier_keys(&held, &mut KeyHistoryIndex::default(), key)?)
     }
 
     /// As [`Device::earlier_keys`], for many keys at once. A search that fails holds up no other.
     #[doc(hidden)]
     pub fn earlier_keys_of_each(&self, keys: &[Key]) -> Result<Vec<Result<Vec<EarlierKey>, Error>>, Error> {
-        let (held, trust, mut index) = (Holdings::of(self.store()), self.trust()?, WordIndex::default());
+        let (held, trust, mut index) =
+            (Holdings::of(self.store()), self.trust()?, KeyHistoryIndex::default());
         Ok(keys.iter().map(|key| Ok(trust.earlier_keys(&held, &mut index, key)?.found)).collect())
     }
 
@@ -88,7 +89,7 @@ impl Device {
         }
         for grant in &grants {
             // Only a signer's first key history counts, so a second would have no effect.
-            for at in Word::positions(trust.view(), &grant.subtree())? {
+            for at in KeyHistory::positions(trust.view(), &grant.subtree())? {
                 if new_key_in(trust.view().read(at)?.fact.body()) == Some(own) {
                     return Ok(false);
                 }
@@ -109,7 +110,7 @@ impl Device {
         for own in grants.map(|grant| grant.subtree()).unique() {
             for key in trust.view().children_with_kinds(&own, MAX_READ_EACH)? {
                 if trust.is_revoked(&key)? {
-                    self.repeat_word_of(key)?;
+                    self.repeat_vouching_of(key)?;
                 }
             }
         }
@@ -119,12 +120,14 @@ impl Device {
     /// Signs again the key history that the device with the `revoked` key, below this one, has signed about itself,
     /// unless a live fact already says the same. The revocation has cut off the original, which is therefore no longer
     /// passed on.
-    pub(in crate::device) fn repeat_word_of(&self, revoked: Key) -> Result<(), Error> {
+    pub(in crate::device) fn repeat_vouching_of(&self, revoked: Key) -> Result<(), Error> {
         let trust = self.trust()?;
         for grant in trust.grants(&revoked)?.iter().unique_by(|grant| &grant.chain) {
             let Some(depth) = grant.chain.iter().position(|key| *key == self.key()) else { continue };
             let Some(fact) = word_on_itself(&trust, &grant.subtree())? else { continue };
-            let Some(word) = Word::read(fact.body()).filter(|_| is_true(&trust, &fact)) else { continue };
+            let Some(word) = KeyHistory::read(fact.body()).filter(|_| is_true(&trust, &fact)) else {
+                continue;
+            };
             let own = grant.chain.up_to(depth + 1);
             if trust.is_live(&grant.chain)?
                 && names_a_trusted_key(&trust, &word, std::slice::from_ref(&grant.chain))?
@@ -143,14 +146,14 @@ impl Device {
     /// trusted. That fact may be the only sign of the earlier key. Each revoked key of a live sponsor has at most one
     /// such fact.
     pub(in crate::device) fn names_own_earlier_key(&self, fact: &Fact) -> bool {
-        let is_needed = |word: Word| -> Result<bool, Error> {
+        let is_needed = |word: KeyHistory| -> Result<bool, Error> {
             let trust = self.trust()?;
             let signer = trust.view().chain_of(fact)?;
             Ok(trust.is_live(&signer.up_to(signer.len() - 1))?
                 && word_on_itself(&trust, &signer)?.as_ref() == Some(fact)
                 && names_a_trusted_key(&trust, &word, &[])?)
         };
-        let word = Word::read(fact.body()).filter(|word| word.new_key() == fact.author());
+        let word = KeyHistory::read(fact.body()).filter(|word| word.new_key() == fact.author());
         word.is_some_and(|word| is_needed(word).unwrap_or(true))
     }
 
@@ -171,10 +174,10 @@ impl Device {
 }
 
 /// Whether `word` names a trusted earlier key that none of `others` has named.
-fn names_a_trusted_key(trust: &Trust, word: &Word, others: &[Subtree]) -> Result<bool, Error> {
+fn names_a_trusted_key(trust: &Trust, word: &KeyHistory, others: &[Subtree]) -> Result<bool, Error> {
     let mut named = Vec::new();
     for signer in others {
-        named.extend(trust.first_word(Word::positions(trust.view(), signer)?, word.new_key())?);
+        named.extend(trust.first_word(KeyHistory::positions(trust.view(), signer)?, word.new_key())?);
     }
     for old in word.steps().iter().map(|step| step.proof.old) {
         if named.iter().all(|step| step.proof.old != old) && trust.looks_trusted(&old)? {
@@ -185,11 +188,13 @@ fn names_a_trusted_key(trust: &Trust, word: &Word, others: &[Subtree]) -> Result
 }
 
 /// Whether `signer` has signed a history of the same keys, or more histories than are read.
-fn may_have_said(trust: &Trust, signer: &Subtree, word: &Word) -> Result<bool, Error> {
-    let keys = |word: &Word| (word.new_key(), word.steps().iter().map(|step| step.proof.old).collect_vec());
-    let positions = Word::positions(trust.view(), signer)?;
+fn may_have_said(trust: &Trust, signer: &Subtree, word: &KeyHistory) -> Result<bool, Error> {
+    let keys =
+        |word: &KeyHistory| (word.new_key(), word.steps().iter().map(|step| step.proof.old).collect_vec());
+    let positions = KeyHistory::positions(trust.view(), signer)?;
     for at in &positions {
-        if Word::read(trust.view().read(*at)?.fact.body()).is_some_and(|said| keys(&said) == keys(word)) {
+        if KeyHistory::read(trust.view().read(*at)?.fact.body()).is_some_and(|said| keys(&said) == keys(word))
+        {
             return Ok(true);
         }
     }
@@ -199,7 +204,7 @@ fn may_have_said(trust: &Trust, signer: &Subtree, word: &Word) -> Result<bool, E
 /// The first key history that the last key of `revoked` has signed about itself, among the few that a search still
 /// reads.
 fn word_on_itself(trust: &Trust, revoked: &Subtree) -> Result<Option<Fact>, Error> {
-    for at in Word::some_positions(trust.view(), revoked, MAX_READ_REVOKED)? {
+    for at in KeyHistory::some_positions(trust.view(), revoked, MAX_READ_REVOKED)? {
         let fact = trust.view().read(at)?.fact;
         if new_key_in(fact.body()) == Some(fact.author()) {
             return Ok(Some(fact));
@@ -210,10 +215,11 @@ fn word_on_itself(trust: &Trust, revoked: &Subtree) -> Result<Option<Fact>, Erro
 
 /// The new key that `body` is about, if `body` is a key history.
 pub(super) fn new_key_in(body: &Body) -> Option<Key> {
-    Word::read(body).map(|word| word.new_key())
+    KeyHistory::read(body).map(|word| word.new_key())
 }
 
 /// Whether all the signatures in a key history are good, as they always are with an honest sponsor.
 pub(super) fn is_true(trust: &Trust, word: &Fact) -> bool {
-    Word::read(word.body()).is_none_or(|word| word.proved(trust.view().network()).len() == word.steps().len())
+    KeyHistory::read(word.body())
+        .is_none_or(|word| word.proved(trust.view().network()).len() == word.steps().len())
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::earlier_keys::new_key_in;
 use super::revoked_here::RevokedHere;
 use crate::device::{Device, Error};
-use crate::fact::word::Word;
+use crate::fact::key_history::KeyHistory;
 use crate::fact::{Key, KeyUse, NetworkId, Role, Scope};
 use crate::history::earlier_keys::{MAX_READ_EACH, MAX_READ_REVOKED};
 use crate::history::{Absence, Findings, Gap, Holdings};
@@ -264,7 +264,7 @@ impl Verifier {
 
 /// Whether `signer` is the new key of the history, or that key's sponsor. Once the new key is revoked, any key above it
 /// may have repeated its history.
-fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error> {
+fn is_first_hand(trust: &Trust, signer: &Key, word: &KeyHistory) -> Result<bool, Error> {
     let is_revoked = trust.is_revoked(&word.new_key())?;
     Ok(trust.grants(&word.new_key())?.iter().any(|new| {
         new.key == *signer || new.chain.last() == Some(signer) || (is_revoked && new.chain.contains(signer))
@@ -272,7 +272,7 @@ fn is_first_hand(trust: &Trust, signer: &Key, word: &Word) -> Result<bool, Error
 }
 
 /// The key histories by old key, each with its signer. They are not verified.
-type Said = HashMap<Key, Vec<(Key, Rc<Word>)>>;
+type Said = HashMap<Key, Vec<(Key, Rc<KeyHistory>)>>;
 
 /// What is left to read of a sponsor's facts, and below that sponsor.
 enum Unread {
@@ -283,7 +283,7 @@ enum Unread {
     Facts(Vec<Position>),
     /// Of such a member, only the first history of its own keys counts.
     Member(Subtree),
-    OwnWord {
+    OwnKeyHistory {
         positions: std::vec::IntoIter<Position>,
         may_be_more: bool,
     },
@@ -335,7 +335,7 @@ impl<'a> Search<'a> {
     fn open(&mut self, sponsor: Subtree) -> Result<Unread, Error> {
         let mut parts = VecDeque::new();
         if self.opened.insert(sponsor.clone()) {
-            let facts = Word::positions(self.view, &sponsor)?;
+            let facts = KeyHistory::positions(self.view, &sponsor)?;
             // Few devices have signed a key history, so most teams can be skipped.
             let speakers = self.view.children_with_kinds(&sponsor, MAX_READ_EACH)?;
             let is_worth_it = !speakers.is_empty();
@@ -380,11 +380,12 @@ impl<'a> Search<'a> {
                 let most = if self.view.is_revoked(&key)? { MAX_READ_REVOKED } else { MAX_READ_EACH };
                 let is_needed = !self.opened.contains(member);
                 let words =
-                    if is_needed { Word::some_positions(self.view, member, most)? } else { Vec::new() };
-                *unread = Unread::OwnWord { may_be_more: words.len() >= most, positions: words.into_iter() };
+                    if is_needed { KeyHistory::some_positions(self.view, member, most)? } else { Vec::new() };
+                *unread =
+                    Unread::OwnKeyHistory { may_be_more: words.len() >= most, positions: words.into_iter() };
                 Ok(true)
             }
-            Unread::OwnWord { positions, may_be_more } => {
+            Unread::OwnKeyHistory { positions, may_be_more } => {
                 let Some(at) = positions.next() else {
                     if *may_be_more {
                         self.others = Err(Gap::TooMuchToRead);
@@ -400,7 +401,7 @@ impl<'a> Search<'a> {
             Unread::Facts(positions) => {
                 let Some(at) = positions.pop() else { return Ok(false) };
                 let fact = self.view.read(at)?.fact;
-                if let Some(word) = Word::read(fact.body()).map(Rc::new) {
+                if let Some(word) = KeyHistory::read(fact.body()).map(Rc::new) {
                     for step in word.steps() {
                         self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone()));
                     }

@@ -70,7 +70,7 @@ impl Device {
             return Err(CallerError::RootCannotMove.into());
         }
         let is_admin = trust.is_known_as_admin(&key)?;
-        let has_recovered = self.store().is_confirmed() && self.0.ledger.seals().provided_by().is_empty();
+        let has_recovered = self.store().is_confirmed() && self.0.ledger.stamps().provided_by().is_empty();
         let may_have_forgotten = !(self.store().is_made_with(&key) || has_recovered);
         let used_as = match standing {
             _ if is_admin || may_have_forgotten => KeyUse::Admin,

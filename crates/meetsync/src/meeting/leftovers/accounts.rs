@@ -1,7 +1,7 @@
 //! Gives and hears the accounts of revoked keys in full subtrees, and fetches those that this side has room for.
 
 use super::left_behind::{LeftBehind, RevokedIn};
-use super::mark_search::{self, MAX_QUESTIONS, MarkMessage, MarkSearch};
+use super::marker_search::{self, MAX_QUESTIONS, MarkerMessage, MarkerSearch};
 use crate::Caps;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::keeps::Keeps;
@@ -14,7 +14,7 @@ use crate::store::address::Span;
 pub struct Accounts {
     salt: [u8; 32],
     left_behind: LeftBehind,
-    mark_search: MarkSearch,
+    marker_search: MarkerSearch,
     /// The spans whose markers the peer has asked about, until they are answered.
     asked: Vec<Span>,
     most_open: usize,
@@ -24,7 +24,7 @@ pub struct Accounts {
 
 /// What a message about markers calls for.
 pub enum Reply {
-    Say(MarkMessage),
+    Say(MarkerMessage),
     /// Send the enrollments of these markers.
     Serve(Vec<ShortId>),
 }
@@ -34,8 +34,8 @@ impl Accounts {
         let most_open = if parameters.takes_several_questions { MAX_QUESTIONS } else { 1 };
         // On a slow link, a late revocation would wait for seconds behind the lists.
         let (salt, most_asked) = (&parameters.salt, if parameters.is_slow { 1 } else { most_open });
-        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt, most_asked, caps));
-        Self { salt: *salt, left_behind, mark_search, asked: Vec::new(), most_open, listed_bytes: 0 }
+        let (left_behind, marker_search) = (LeftBehind::default(), MarkerSearch::new(salt, most_asked, caps));
+        Self { salt: *salt, left_behind, marker_search, asked: Vec::new(), most_open, listed_bytes: 0 }
     }
 
     pub fn note_full(&mut self, subtree: &Subtree) {
@@ -48,11 +48,11 @@ impl Accounts {
 
     /// Whether either side may yet ask for revoked keys of an account.
     pub fn is_fetching(&self) -> bool {
-        !self.mark_search.is_done() || self.left_behind.awaits_peer()
+        !self.marker_search.is_done() || self.left_behind.awaits_peer()
     }
 
     pub fn has_skipped(&self) -> bool {
-        self.mark_search.has_skipped
+        self.marker_search.has_skipped
     }
 
     /// The next account that is due.
@@ -69,24 +69,24 @@ impl Accounts {
     /// Returns the keys whose revocations are to be asked for.
     pub fn hear(&mut self, host: &Host, account: RevokedIn) -> Result<Vec<ShortId>> {
         let (keys, subtrees) = self.left_behind.hear(host, account)?;
-        subtrees.iter().for_each(|subtree| self.mark_search.add(subtree));
+        subtrees.iter().for_each(|subtree| self.marker_search.add(subtree));
         Ok(keys)
     }
 
-    pub fn hear_of_marks(&mut self, host: &Host, message: MarkMessage) -> Result<Option<Reply>> {
+    pub fn hear_of_markers(&mut self, host: &Host, message: MarkerMessage) -> Result<Option<Reply>> {
         match message {
-            MarkMessage::Ask(_) if self.asked.len() == self.most_open => return Err(Failure::OUT_OF_TURN),
-            MarkMessage::Ask(span) => self.asked.push(span.resolve()?),
-            MarkMessage::Listed(List(marks)) => {
-                let lacked = self.mark_search.hear_list(&host.view()?, &marks)?;
+            MarkerMessage::Ask(_) if self.asked.len() == self.most_open => return Err(Failure::OUT_OF_TURN),
+            MarkerMessage::Ask(span) => self.asked.push(span.resolve()?),
+            MarkerMessage::Listed(List(marks)) => {
+                let lacked = self.marker_search.hear_list(&host.view()?, &marks)?;
                 self.note_listed(host, &marks)?;
-                return Ok((!lacked.is_empty()).then_some(Reply::Say(MarkMessage::Want(List(lacked)))));
+                return Ok((!lacked.is_empty()).then_some(Reply::Say(MarkerMessage::Want(List(lacked)))));
             }
-            MarkMessage::Parts(parts) => self.mark_search.hear_parts(&host.view()?, &parts.0)?,
-            MarkMessage::Want(List(marks)) => {
-                return Ok(Some(Reply::Serve(mark_search::few(&marks)?.into())));
+            MarkerMessage::Parts(parts) => self.marker_search.hear_parts(&host.view()?, &parts.0)?,
+            MarkerMessage::Want(List(marks)) => {
+                return Ok(Some(Reply::Serve(marker_search::few(&marks)?.into())));
             }
-            MarkMessage::Through(accounts) => self.left_behind.hear_through(accounts),
+            MarkerMessage::Through(accounts) => self.left_behind.hear_through(accounts),
         }
         Ok(None)
     }
@@ -96,11 +96,12 @@ impl Accounts {
         &mut self,
         host: &Host,
         keeps: &Keeps,
-    ) -> Result<impl Iterator<Item = MarkMessage> + use<>> {
+    ) -> Result<impl Iterator<Item = MarkerMessage> + use<>> {
         let mut answers = Vec::new();
         for span in std::mem::take(&mut self.asked) {
-            let answer = mark_search::answer(&host.view()?, &span, &self.salt, &*keeps.kept_by_peer(host)?)?;
-            if let MarkMessage::Listed(marks) = &answer {
+            let answer =
+                marker_search::answer(&host.view()?, &span, &self.salt, &*keeps.kept_by_peer(host)?)?;
+            if let MarkerMessage::Listed(marks) = &answer {
                 self.note_listed(host, &marks.0)?;
             }
             answers.push(answer);
@@ -110,11 +111,11 @@ impl Accounts {
     }
 
     /// The next step of this side's own search: questions if it `may_ask`, and the message that it has finished.
-    pub fn search(&mut self, may_ask: bool) -> impl Iterator<Item = MarkMessage> + use<> {
-        let next = || may_ask.then(|| self.mark_search.next(self.left_behind.was_full())).flatten();
+    pub fn search(&mut self, may_ask: bool) -> impl Iterator<Item = MarkerMessage> + use<> {
+        let next = || may_ask.then(|| self.marker_search.next(self.left_behind.was_full())).flatten();
         let questions = Vec::from_iter(std::iter::from_fn(next));
-        let through = self.mark_search.is_done().then(|| self.left_behind.say_through()).flatten();
-        questions.into_iter().chain(through.map(MarkMessage::Through))
+        let through = self.marker_search.is_done().then(|| self.left_behind.say_through()).flatten();
+        questions.into_iter().chain(through.map(MarkerMessage::Through))
     }
 
     pub fn useful_bytes(&self) -> u64 {
@@ -122,7 +123,7 @@ impl Accounts {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.mark_search.memory_bytes() + mark_search::bytes_of(&self.asked)
+        self.marker_search.memory_bytes() + marker_search::bytes_of(&self.asked)
     }
 
     /// One pass over the markers that both have keeps the meeting alive too, in each direction.

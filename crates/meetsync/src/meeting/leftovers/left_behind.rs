@@ -6,7 +6,7 @@
 //!
 //! The side without room awaits whatever it cannot show that it has. It also asks for those keys, since it has some
 //! room for their revocations alone. A side that has room only asks for the named keys, and searches for the others
-//! (`mark_search`).
+//! (`marker_search`).
 //!
 //! The sender leaves out the subkeys that a partial peer does not keep. The peer could not do that itself, since it may
 //! lack their sponsors.
@@ -153,7 +153,7 @@ impl RevokedIn {
 
     /// The names are shared down the tree, so a thief's crowd leaves only its own subtree unnamed.
     fn of(view: &View, full: &Subtree, kept: &Spans) -> store::Result<Self> {
-        let (marks, mut unnamed) = marks_beside_crowds(view, full, kept)?;
+        let (marks, mut unnamed) = markers_beside_crowds(view, full, kept)?;
         let marks = in_fair_order(marks, 1, |(sponsor, _)| (sponsor, 1));
         for (sponsor, _) in marks.iter().skip(view.caps().named_keys.min(MAX_NAMED_KEYS)) {
             unnamed.insert(sponsor, MAX_PARTS);
@@ -194,13 +194,13 @@ fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<
 
 /// The sponsor and the enrollment of each `kept` marker in `full`, but for those in some subtrees that have too many to
 /// read.
-fn marks_beside_crowds(
+fn markers_beside_crowds(
     view: &View,
     full: &Subtree,
     kept: &Spans,
 ) -> store::Result<(Vec<(Subtree, Position)>, SubtreeSet)> {
     let mut crowds = SubtreeSet::default();
-    let most = view.caps().marks_read.div_ceil(MAX_READINGS);
+    let most = view.caps().markers_read.div_ceil(MAX_READINGS);
     for _ in 0..MAX_READINGS {
         let set_aside: Spans = crowds
             .iter()

@@ -8,7 +8,7 @@ use crate::Caps;
 use crate::fact::{
     Author, Body, Consent, Enrollment, Fact, Guardians, Key, Revocation, Role, Scope, SecretKey, Signer,
 };
-use crate::ingest::OrphanOffer;
+use crate::ingest::UnattachedOffer;
 use crate::meeting::fixture::Fixture;
 use crate::meeting::{Host, Share};
 use crate::platform::{MemoryDisk, work};
@@ -36,7 +36,7 @@ impl Member {
         self.chain.last().unwrap().clone()
     }
 
-    fn is_in(&self, offer: &OrphanOffer) -> bool {
+    fn is_in(&self, offer: &UnattachedOffer) -> bool {
         offer.keys.iter().any(|start| self.key().0.starts_with(start))
     }
 }
@@ -83,7 +83,7 @@ impl Scene {
     }
 
     /// Stores only the revocation of a new key.
-    fn add_orphan(&self) -> Member {
+    fn add_unattached(&self) -> Member {
         let lost = self.enroll(&ROOT, Role::Device);
         self.add([self.revoke(&ROOT, &lost)]);
         lost
@@ -91,7 +91,7 @@ impl Scene {
 
     fn reads_to_list(&self) -> u64 {
         let before = work::so_far().reads;
-        self.fixture.ledger.unenrolled_orphans().unwrap();
+        self.fixture.ledger.unenrolled_unattached().unwrap();
         work::so_far().reads - before
     }
 
@@ -121,8 +121,8 @@ impl Scene {
         self.add([self.revoke(&ROOT, &puppet)]);
     }
 
-    fn offer_while(&self, others: impl Fn()) -> Arc<OrphanOffer> {
-        Host { share: &Others(others), ..self.fixture.host() }.offered_orphans().unwrap()
+    fn offer_while(&self, others: impl Fn()) -> Arc<UnattachedOffer> {
+        Host { share: &Others(others), ..self.fixture.host() }.offered_unattached().unwrap()
     }
 }
 
@@ -148,15 +148,16 @@ impl<F: Fn()> Share for Others<F> {
 }
 
 #[test]
-fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
+fn the_wait_for_the_unattached_revocations_ends_however_many_sponsors_fall_meanwhile() {
     let scene = Scene::new();
     let mut lost = Vec::new();
     for pieces_by_maintenance in [0, 0, 1, 2] {
         // Whatever work is under way when the wait begins knows nothing of the last unattached revocation.
         scene.add_large_fall();
-        (0..pieces_by_maintenance)
-            .for_each(|_| _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true));
-        lost.push(scene.add_orphan());
+        (0..pieces_by_maintenance).for_each(|_| {
+            _ = scene.fixture.ledger.unattached_list.maintain(scene.fixture.ledger.store(), true)
+        });
+        lost.push(scene.add_unattached());
         scene.add_large_fall();
         let turns = Cell::new(0);
         let offer = scene.offer_while(|| {
@@ -174,25 +175,25 @@ fn so_does_the_work_that_a_meeting_does_in_pieces() {
     let mut wanted = None;
     let pieces = (1..50).find(|_| {
         scene.add_large_fall();
-        scene.fixture.ledger.orphan_list.finish_pass(scene.fixture.ledger.store(), &mut wanted).unwrap()
+        scene.fixture.ledger.unattached_list.finish_pass(scene.fixture.ledger.store(), &mut wanted).unwrap()
     });
     assert!(pieces.is_some_and(|pieces| pieces > 1), "{pieces:?}");
 }
 
 #[test]
-fn an_orphan_that_is_enrolled_during_the_wait_is_still_offered() {
+fn an_unattached_revocation_that_is_enrolled_during_the_wait_is_still_offered() {
     let scene = Scene::new();
     assert!(
-        scene.fixture.ledger.orphan_list.digest(scene.fixture.ledger.store(), 16).unwrap().is_none(),
+        scene.fixture.ledger.unattached_list.digest(scene.fixture.ledger.store(), 16).unwrap().is_none(),
         "no work is under way"
     );
-    let lost = scene.add_orphan();
+    let lost = scene.add_unattached();
     assert!(lost.is_in(&scene.offer_while(|| scene.add([lost.enrollment()]))));
     assert!(!lost.is_in(&scene.offer_while(|| {})));
 }
 
 #[test]
-fn a_wait_for_the_orphans_takes_one_search_at_most() {
+fn a_wait_for_the_unattached_revocations_takes_one_search_at_most() {
     let scene = Scene::new();
     let hub = scene.add_hub();
     let turns_after_a_fall = || {
@@ -203,7 +204,7 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
     };
     let [_, one_search] = [turns_after_a_fall(), turns_after_a_fall()];
     scene.add_fall(&hub);
-    _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true);
+    _ = scene.fixture.ledger.unattached_list.maintain(scene.fixture.ledger.store(), true);
     assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
 }
 
@@ -224,12 +225,12 @@ fn a_fall_calls_for_no_search_of_the_marks_elsewhere() {
 #[should_panic(expected = "it searched them all")] // Known issue: bug 590.
 fn nor_does_a_large_fall() {
     let scenes = [Scene { fixture: Fixture::new(), keys_made: Cell::new(0) }, Scene::new()];
-    let [alone, beside_marks] = scenes.map(|scene| {
+    let [alone, beside_markers] = scenes.map(|scene| {
         scene.reads_to_list();
         scene.add_large_fall();
         scene.reads_to_list()
     });
-    assert!(beside_marks < alone + 1000, "it searched them all: {beside_marks} reads, and {alone} alone");
+    assert!(beside_markers < alone + 1000, "it searched them all: {beside_markers} reads, and {alone} alone");
 }
 
 #[test]
@@ -247,10 +248,10 @@ fn a_key_is_listed_whose_last_live_slot_falls_before_it_is_marked() {
 }
 
 #[test]
-fn the_list_has_every_orphan_whatever_the_order_of_facts_maintenance_and_restarts() {
+fn the_list_has_every_unattached_revocation_whatever_the_order_of_facts_maintenance_and_restarts() {
     let caps = Caps {
-        marks_per_commit: 1,
-        marks_per_step: 1,
+        markers_per_commit: 1,
+        markers_per_step: 1,
         retired_per_step: 2,
         retiring_spans: 1,
         ..Caps::default()
@@ -280,10 +281,10 @@ fn the_list_has_every_orphan_whatever_the_order_of_facts_maintenance_and_restart
                 13 if below(3) == 0 => scene.fixture = Fixture::on(disk.clone(), caps),
                 _ => {
                     let view = scene.fixture.ledger.store().view().unwrap();
-                    let is_orphan =
+                    let is_unattached =
                         |key: &Key| view.is_revoked(key).unwrap() && !view.is_enrolled(key).unwrap();
-                    let orphans = members.iter().map(Member::key).filter(is_orphan);
-                    let expected: BTreeSet<_> = orphans.map(|key| key.0.as_chunks().0[0]).collect();
+                    let unattached = members.iter().map(Member::key).filter(is_unattached);
+                    let expected: BTreeSet<_> = unattached.map(|key| key.0.as_chunks().0[0]).collect();
                     assert_eq!(scene.offer_while(|| {}).keys, expected, "seed {seed}");
                 }
             }
@@ -303,15 +304,15 @@ fn after_a_start_the_digest_and_the_list_take_no_read_for_each_revoked_key() {
                 devices.iter().map(|it| if revokes { scene.revoke(&ROOT, it) } else { it.enrollment() }),
             );
         }
-        let without_orphan = scene.fixture.ledger.store().view().unwrap().revoked_digest();
+        let without_unattached = scene.fixture.ledger.store().view().unwrap().revoked_digest();
         while scene.fixture.ledger.store().maintain().unwrap() {}
-        let lost = scene.add_orphan();
+        let lost = scene.add_unattached();
         scene.fixture.ledger.store().release_memory().unwrap();
 
         let before = work::so_far().reads;
         scene.fixture = Fixture::on(disk, Caps::default());
         let digest = scene.fixture.ledger.store().view().unwrap().revoked_digest();
-        assert!(lost.is_in(&scene.offer_while(|| {})) && digest != without_orphan);
+        assert!(lost.is_in(&scene.offer_while(|| {})) && digest != without_unattached);
         assert!(work::so_far().reads - before < 100, "{}", work::so_far().reads - before);
         digest
     });

@@ -189,11 +189,11 @@ pub fn trusted_among(host: &Host, named: &[ShortId]) -> Result<Vec<Key>> {
 
 /// What to send for a probed key prefix: for each revoked key that has it, the first marker, or else the revocation.
 pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
-    view.revoking_any(prefix)?.map(|revoking| first_mark(view, revoking?)).flatten_ok().collect()
+    view.revoking_any(prefix)?.map(|revoking| first_marker(view, revoking?)).flatten_ok().collect()
 }
 
 /// The first marker of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
-pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
+pub fn first_marker(view: &View, revoking: Record) -> Result<Option<Item>> {
     let slots = revoking
         .fact
         .revoked_key()

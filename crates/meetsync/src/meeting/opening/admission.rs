@@ -75,7 +75,7 @@ impl Admission {
         let reason = match trust.first_revoked(first)? {
             Some(cut) if cut + 1 == first.len() => REVOKED,
             Some(_) => CUT_OFF,
-            None if host.ledger.doubts().is_on(first) => DECLINED,
+            None if host.ledger.unstored_revocations().is_on(first) => DECLINED,
             None => SAYS_SO,
         };
         Ok(Self::Refused { revocations, listening: true, reason })
@@ -101,12 +101,12 @@ pub fn by_store(host: &Host, peer: &Key) -> Result<Admission> {
 /// The chain by which the facts held admit `peer`.
 pub fn held_chain(host: &Host, trust: &Trust, peer: &Key) -> Result<Option<Subtree>> {
     let chain = trust.member_grant(peer)?.map(|grant| grant.subtree());
-    Ok(chain.filter(|chain| !host.ledger.doubts().is_on(chain)))
+    Ok(chain.filter(|chain| !host.ledger.unstored_revocations().is_on(chain)))
 }
 
 /// Whether a key on `chain` is revoked, whether or not the store has taken that revocation.
 pub fn has_fallen(host: &Host, trust: &Trust, chain: &[Key]) -> Result<bool> {
-    Ok(host.ledger.doubts().is_on(chain) || !trust.is_live(chain)?)
+    Ok(host.ledger.unstored_revocations().is_on(chain) || !trust.is_live(chain)?)
 }
 
 /// The highest revocation on `chain` in the store, or else one that the store could not take.
@@ -204,7 +204,7 @@ pub fn limit_waiting(waiting: &mut VecDeque<Message>, is_refused: bool) -> Resul
 
 /// The enrollments as a member by which this device still expects a meeting.
 pub fn sound_grants(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
-    let (declined, mut sound) = (host.ledger.doubts(), Vec::new());
+    let (declined, mut sound) = (host.ledger.unstored_revocations(), Vec::new());
     for grant in trust.live_grants(&host.link_key.owner())? {
         if grant.role != Role::Subkey && !declined.is_on(&grant.subtree()) {
             sound.push(grant);

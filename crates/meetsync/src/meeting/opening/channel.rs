@@ -23,7 +23,7 @@ use super::{crowds, hearsay};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 use crate::meeting::heads;
-use crate::meeting::leftovers::{left_behind, mark_search};
+use crate::meeting::leftovers::{left_behind, marker_search};
 use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, FLIGHT_FRAMES, MAX_LIST, MAX_MESSAGE_BYTES,
     MAX_WAITING_BYTES, PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
@@ -61,7 +61,7 @@ impl Default for Offer {
             features: Self::FULL_MEETINGS
                 | Self::SUMMED_KEYS
                 | Self::CROWDS_APART
-                | Self::FURTHER_ORPHANS
+                | Self::FURTHER_UNATTACHED
                 | Self::SEVERAL_QUESTIONS
                 | Self::SWEEPS_CHANGED,
         }
@@ -81,8 +81,8 @@ impl Offer {
     /// The sender answers a sketch that leaves out crowds with one of its own.
     pub const CROWDS_APART: u32 = 1 << 5;
     /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of. It also
-    /// knows the early round of orphans.
-    pub const FURTHER_ORPHANS: u32 = 1 << 6;
+    /// knows the early round of unattached revocations.
+    pub const FURTHER_UNATTACHED: u32 = 1 << 6;
     /// The sender takes several questions about marks at once.
     pub const SEVERAL_QUESTIONS: u32 = 1 << 7;
     /// The sender can take up again the subtrees that were left out for their late facts.
@@ -547,7 +547,7 @@ impl Channel {
                     && ![
                         hearsay::NUMBER,
                         left_behind::NUMBER,
-                        mark_search::NUMBER,
+                        marker_search::NUMBER,
                         FURTHER_REASONS,
                         KEEPS,
                         crowds::NUMBER,

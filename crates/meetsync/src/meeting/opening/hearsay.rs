@@ -9,12 +9,12 @@ pub const NUMBER: u8 = 65;
 /// `None` if this device has not caught up, or has had an independent witness for every key.
 pub fn of(host: &Host) -> Option<Hearsay> {
     // In this order, since the signer is noted before the store catches up.
-    let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.seals().provided_by());
+    let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.stamps().provided_by());
     let (past, keys) = match catching_up {
         (false, _) => return None,
         (true, None) if !signer.is_empty() => (Past::Provided, signer),
-        (true, None) => (Past::Whole, host.ledger.seals().repeats()),
-        (true, Some(keys)) if host.ledger.seals().remembers_revocations() => (Past::Revocations, keys),
+        (true, None) => (Past::Whole, host.ledger.stamps().repeats()),
+        (true, Some(keys)) if host.ledger.stamps().remembers_revocations() => (Past::Revocations, keys),
         (true, Some(keys)) => (Past::Lost, keys),
     };
     let keys = Hearsay::that_fit(keys.iter());

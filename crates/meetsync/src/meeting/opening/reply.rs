@@ -18,7 +18,7 @@ use super::crowds::{self, Apart};
 use super::eager::{self, Announced};
 use crate::fact::Key;
 use crate::meeting::codec::ShortId;
-use crate::meeting::leftovers::probe::{first_mark, trusted_among};
+use crate::meeting::leftovers::probe::{first_marker, trusted_among};
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
     PUSHED_BY_TALLY, PUSHED_FOR_EACH_TALLIED,
@@ -354,7 +354,7 @@ impl Openings {
             if let Some(key) = revoking.fact.revoked_key().filter(|key| !self.mine.keys.contains(key))
                 && view.is_enrolled(&key)?
             {
-                marks.extend(first_mark(view, revoking)?);
+                marks.extend(first_marker(view, revoking)?);
             }
         }
         Ok(marks)

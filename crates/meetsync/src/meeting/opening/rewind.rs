@@ -40,7 +40,7 @@ pub struct Step {
 impl Step {
     pub fn of(view: &View, key: Key, at: Position) -> Result<Self> {
         let slot = view.live_enrollments(&key, EnrollmentFilter::ANY, 0)?.pop();
-        let mark = slot.as_ref().map(|it| short(&address::mark_id(&it.chain, it.enrollment().role, &key)));
+        let mark = slot.as_ref().map(|it| short(&address::marker_id(&it.chain, it.enrollment().role, &key)));
         let enrolled_at = slot.as_ref().map(|it| it.at);
         let below = slot.filter(|it| it.enrollment().role == Role::Admin).map(|it| it.subtree());
         Ok(Self { key, at, mark, enrolled_at, below })
@@ -98,7 +98,7 @@ impl<'a> Rewind<'a> {
             && !self.restored.is_empty()
             && let Some(link) = self.view.first_enrollment(key)?
         {
-            self.restored.remove(&short(&address::mark_id(&link.chain, link.enrollment().role, key)));
+            self.restored.remove(&short(&address::marker_id(&link.chain, link.enrollment().role, key)));
         }
         Ok(())
     }

@@ -77,7 +77,7 @@ fn from_peer(
     }
     for item in items {
         let marked =
-            if Tier::of(&item.address).holds_marks() { view.read(item.at)?.fact.subject() } else { None };
+            if Tier::of(&item.address).holds_markers() { view.read(item.at)?.fact.subject() } else { None };
         if address::chain_at(&item.address).iter().chain(&marked).any(|key| revoked.contains(key)) {
             found.insert(short(&item.id));
         }

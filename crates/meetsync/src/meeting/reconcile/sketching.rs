@@ -43,7 +43,7 @@ impl Portions {
             Self::ending_in_reserve(steps.chain([ample]).collect(), None)
         } else if difference >= caps.guessed_from
             && theirs.count() == mine.count + difference
-            && !tier.holds_marks()
+            && !tier.holds_markers()
         {
             // This side is simply behind, so the leader can guess.
             let is_large = difference > caps.sketched_slice;

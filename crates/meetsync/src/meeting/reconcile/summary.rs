@@ -29,10 +29,10 @@ impl Summary {
             // Their revoked keys always differ. Of those that have no marker in these spans, only the unattached
             // revocations cross.
             let ledger = context.host.ledger;
-            let Some(orphans) = ledger.orphan_list.digest(ledger.store(), LISTING_READS)? else {
+            let Some(unattached) = ledger.unattached_list.digest(ledger.store(), LISTING_READS)? else {
                 return Ok(None);
             };
-            postcard::to_stdvec(&(orphans, &spans)).expect("any list of bytes can be packed")
+            postcard::to_stdvec(&(unattached, &spans)).expect("any list of bytes can be packed")
         } else {
             parameters.keys_digest.of(&view).to_vec()
         };

@@ -1,6 +1,6 @@
 //! Lets a device that cannot read its store fetch revocations that are older than those it was handed.
 //!
-//! The peer names its revoked keys, as a refused carrier does after its [final revocations](super::last_words). The
+//! The peer names its revoked keys, as a refused carrier does after its [final revocations](super::final_revocations). The
 //! device asks for those that neither its write-ahead log nor its second copy has, in as many turns as that takes. It
 //! checks each revocation, and keeps only the key's name, which is enough to give no yes. So the write-ahead log's room
 //! for whole revocations stays free for news.
@@ -14,7 +14,7 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
-use crate::meeting::message::{LastWords, Message};
+use crate::meeting::message::{FinalRevocations, Message};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Host, Result};
 
@@ -61,8 +61,9 @@ impl Fetching {
         }
         self.is_answered = true;
         host.ledger.keep_names_of_fetched(&revocations, carrier);
-        let doubts = host.ledger.doubts();
-        let kept = revocations.iter().filter(|fact| name(fact).is_some_and(|name| doubts.has(&name)));
+        let unstored_revocations = host.ledger.unstored_revocations();
+        let kept =
+            revocations.iter().filter(|fact| name(fact).is_some_and(|name| unstored_revocations.has(&name)));
         // The size of its name makes up for the framing.
         kept.map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum()
     }
@@ -70,7 +71,9 @@ impl Fetching {
     /// Its next turn. `None` once it has asked for all that it lacks.
     pub fn next_turn(&mut self, host: &Host) -> Result<Option<Vec<Message>>> {
         let turn = |wanted| {
-            [LastWords::Want(List(wanted)), LastWords::Names(List(Vec::new()))].map(Message::LastWords).into()
+            [FinalRevocations::Want(List(wanted)), FinalRevocations::Names(List(Vec::new()))]
+                .map(Message::FinalRevocations)
+                .into()
         };
         if !self.is_asking {
             if !std::mem::replace(&mut self.has_all_names, true) {
@@ -92,12 +95,13 @@ impl Fetching {
     }
 
     fn lacking(&self, host: &Host) -> Result<Vec<ShortId>> {
-        let doubts = host.ledger.doubts();
-        let mut lacking =
-            HashSet::<ShortId>::from_iter(self.named.iter().copied().filter(|it| !doubts.has(it)));
+        let unstored_revocations = host.ledger.unstored_revocations();
+        let mut lacking = HashSet::<ShortId>::from_iter(
+            self.named.iter().copied().filter(|it| !unstored_revocations.has(it)),
+        );
         let copied =
             (0..host.ledger.second_copy_parts()).rev().map(|part| host.ledger.second_copy_part(part));
-        for held in [host.ledger.home.latest_revocations(usize::MAX)].into_iter().chain(copied) {
+        for held in [host.ledger.wal.latest_revocations(usize::MAX)].into_iter().chain(copied) {
             held.iter()
                 .filter_map(Fact::revoked_key)
                 .for_each(|key| _ = lacking.remove(&prefix::<8, _>(&key.0)));

@@ -1,13 +1,13 @@
 //! A trusted peer whose program is too old for a full meeting only swaps revocations.
 //!
 //! That peer expects an exchange, in which it takes `Latest`. A refusal then makes it hand over its own revocations, as
-//! in [`last_words`](super::last_words). It cannot be asked which it lacks, so most of those that it is sent are drawn anew
+//! in [`final_revocations`](super::final_revocations). It cannot be asked which it lacks, so most of those that it is sent are drawn anew
 //! in each meeting, and repeated meetings bring it all.
 
 use itertools::Itertools;
 
 use crate::fact::Fact;
-use crate::ingest::{draw_marks, salted_lot};
+use crate::ingest::{draw_markers, salted_lot};
 use crate::meeting::limits::MAX_FINAL_REVOCATIONS;
 use crate::meeting::message::Message;
 use crate::meeting::opening::{admission, eager};
@@ -29,17 +29,17 @@ pub fn messages(host: &Host, salt: &[u8; 32]) -> Result<impl Iterator<Item = Mes
 
 /// The revocations of enrolled keys are shared down the tree, and take turns with the unattached revocations.
 fn drawn(host: &Host, salt: &[u8; 32]) -> Result<Vec<Fact>> {
-    let (view, offer) = (host.view()?, host.offered_orphans()?);
+    let (view, offer) = (host.view()?, host.offered_unattached()?);
     let tiers = [Tier::RevokedMembers, Tier::RevokedSubkeys];
     let lot = |mark: &_| Some(salted_lot(salt, mark));
     let mut marked = Vec::new();
-    for at in draw_marks(&view, &tiers, MAX_FINAL_REVOCATIONS, lot, || host.yield_turn())? {
+    for at in draw_markers(&view, &tiers, MAX_FINAL_REVOCATIONS, lot, || host.yield_turn())? {
         marked.extend(view.read(at)?.fact.subject().map(|key| prefix(&key.0)));
     }
-    let mut orphans = Vec::from_iter(offer.keys.iter().copied());
-    orphans.sort_by_cached_key(|key| *blake3::keyed_hash(salt, key).as_bytes());
+    let mut unattached = Vec::from_iter(offer.keys.iter().copied());
+    unattached.sort_by_cached_key(|key| *blake3::keyed_hash(salt, key).as_bytes());
     let mut revocations = Vec::new();
-    for key in marked.into_iter().interleave(orphans).take(MAX_FINAL_REVOCATIONS) {
+    for key in marked.into_iter().interleave(unattached).take(MAX_FINAL_REVOCATIONS) {
         let record = view.revoking_any(&key)?.next().transpose()?;
         revocations.extend(record.and_then(|record| record.fact.revocation().cloned()));
     }

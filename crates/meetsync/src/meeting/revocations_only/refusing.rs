@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use serde_bytes::ByteBuf;
 
-use super::last_words::{Handing, Heard, Hearing};
+use super::final_revocations::{Handing, Heard, Hearing};
 use crate::fact::Key;
 use crate::meeting::codec::ShortId;
 use crate::meeting::limits::MAX_FINAL_REVOCATIONS;
-use crate::meeting::message::{LastWords, Message};
+use crate::meeting::message::{FinalRevocations, Message};
 use crate::meeting::opening::admission;
 use crate::meeting::{Host, Result};
 
@@ -50,8 +50,8 @@ impl Refusing {
         Ok(Heard { new: taken.new, useful_bytes: taken.new_bytes, ..Heard::default() })
     }
 
-    pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
-        if let LastWords::Want(wanted) = &words {
+    pub fn hear(&mut self, host: &Host, words: FinalRevocations) -> Result<Heard> {
+        if let FinalRevocations::Want(wanted) = &words {
             return Ok(Heard { reply: self.serve(host, &wanted.0)?, ..Heard::default() });
         }
         Ok(self.hearing.as_mut().map(|hearing| hearing.hear(host, words)).transpose()?.unwrap_or_default())

@@ -1,6 +1,6 @@
 //! Lets a device that cannot read its store hand on all its revocations, from the write-ahead log and the second copy.
 //!
-//! The device names them a part at a time, as a refused carrier does after its [final revocations](super::last_words),
+//! The device names them a part at a time, as a refused carrier does after its [final revocations](super::final_revocations),
 //! and the peer asks for those that it needs. A peer takes only a limited number of names in one call. So the latest
 //! come first, and each call goes on from another place among the rest.
 
@@ -10,7 +10,7 @@ use crate::fact::{Fact, file};
 use crate::meeting::Host;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
-use crate::meeting::message::{LastWords, Message};
+use crate::meeting::message::{FinalRevocations, Message};
 use crate::meeting::transfer::prefix;
 
 /// This many of the second copy's last parts are named in every call.
@@ -51,9 +51,10 @@ impl Salvage {
         }
         // It keeps only one part, so it names the next once the peer wants no more of this.
         let names = if facts.is_empty() { self.name_more(host)? } else { Vec::new() };
-        let served =
-            facts.chunks(FURTHER_AT_ONCE).map(|some| LastWords::Revocations(file::encode(some).into()));
-        Some(served.chain([LastWords::Names(List(names))]).map(Message::LastWords).collect())
+        let served = facts
+            .chunks(FURTHER_AT_ONCE)
+            .map(|some| FinalRevocations::Revocations(file::encode(some).into()));
+        Some(served.chain([FinalRevocations::Names(List(names))]).map(Message::FinalRevocations).collect())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -3,14 +3,14 @@
 //! That side says so in its offer, and passes on its latest revocations, and then those that the other asks for
 //! (`salvage`). The other hands it the revocations that it would hand to a peer that refuses it, and its latest.
 //! It can then ask for earlier ones (`fetching`).
-//! A device under the home's alarm meets in the same way, since any peer may be a key whose revocation it has lost.
+//! A device under the write-ahead log's alarm meets in the same way, since any peer may be a key whose revocation it has lost.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
 use super::fetching::{self, Fetching};
-use super::last_words::Hearing;
+use super::final_revocations::Hearing;
 use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
@@ -20,7 +20,7 @@ use crate::meeting::limits::{
     ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
     MAX_HANDED_BEYOND,
 };
-use crate::meeting::message::{LastWords, Message};
+use crate::meeting::message::{FinalRevocations, Message};
 use crate::meeting::opening::{admission, eager};
 use crate::meeting::states::{RevocationsOnly, State};
 use crate::meeting::{Failure, Host, Meeting, Result};
@@ -39,7 +39,7 @@ pub struct Listening {
     salvage: Option<Salvage>,
     fetching: Option<Fetching>,
     has_heard_chain: bool,
-    /// The home shares its room by the peer's chain, so that a thief's junk crowds out no carrier.
+    /// The write-ahead log shares its room by the peer's chain, so that a thief's junk crowds out no carrier.
     carrier: Option<Subtree>,
     heard: usize,
     heard_beyond: usize,
@@ -59,13 +59,13 @@ pub fn hand_over_revocations(common: &mut Common, host: &Host) -> Result<Refusin
     common.outgoing.push_back(common.own.show_unasked(host)?);
     common.outgoing.extend(handover(host)?);
     // An earlier release takes this for the end.
-    common.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
+    common.outgoing.push_back(Message::FinalRevocations(FinalRevocations::Want(List(Vec::new()))));
     let mut refusing = Refusing::listening(Some(Hearing::new(false)));
     refusing.may_fetch = common.channel.peer().map(|peer| (peer, common.channel.salt()));
     Ok(refusing)
 }
 
-/// What has no place among the final revocations follows in `LastWords`.
+/// What has no place among the final revocations follows in `FinalRevocations`.
 fn handover(host: &Host) -> Result<Vec<Message>> {
     let (mut all, unapplied) =
         (admission::most_needed(host)?, host.ledger.unapplied_revocations(MAX_HANDED_BEYOND));
@@ -81,7 +81,8 @@ fn handover(host: &Host) -> Result<Vec<Message>> {
         bytes <= HANDED_BEYOND_BYTES
     }));
     let files = beyond.chunks(FURTHER_AT_ONCE).map(|some| file::encode(some.iter().copied()));
-    messages.extend(files.map(|facts| Message::LastWords(LastWords::Revocations(facts.into()))));
+    messages
+        .extend(files.map(|facts| Message::FinalRevocations(FinalRevocations::Revocations(facts.into()))));
     Ok(messages)
 }
 
@@ -133,13 +134,19 @@ impl Listening {
                     self.heard += 1;
                     revocations.extend(Fact::decode(&bytes));
                 }
-                (Message::LastWords(LastWords::Revocations(facts)), _) if self.takes_more_beyond() => {
+                (Message::FinalRevocations(FinalRevocations::Revocations(facts)), _)
+                    if self.takes_more_beyond() =>
+                {
                     self.heard_beyond += FURTHER_AT_ONCE;
                     let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
                     revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
                 }
-                (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
-                (Message::LastWords(LastWords::Names(List(names))), _) if self.fetching.is_some() => {
+                (Message::FinalRevocations(FinalRevocations::Want(List(keys))), Some(_)) => {
+                    wanted = Some(keys)
+                }
+                (Message::FinalRevocations(FinalRevocations::Names(List(names))), _)
+                    if self.fetching.is_some() =>
+                {
                     self.fetching.iter_mut().for_each(|fetching| fetching.hear(&names))
                 }
                 // It is done.
@@ -165,7 +172,7 @@ impl Listening {
         let latest = |most| {
             let stored = if self.is_outage { still_readable(host, most) } else { Vec::new() };
             host.ledger
-                .home
+                .wal
                 .latest_revocations(most)
                 .into_iter()
                 .interleave(stored)

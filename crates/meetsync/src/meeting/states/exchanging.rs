@@ -32,7 +32,7 @@ impl Exchanging {
         parameters.is_peer_partial = common.channel.is_peer_partial();
         parameters.does_peer_keep_narrowly = common.channel.does_peer_keep_narrowly();
         parameters.sets_crowds_apart = common.channel.both_offer(Offer::CROWDS_APART);
-        parameters.knows_further_orphans = common.channel.both_offer(Offer::FURTHER_ORPHANS);
+        parameters.knows_further_unattached = common.channel.both_offer(Offer::FURTHER_UNATTACHED);
         parameters.takes_several_questions = common.channel.both_offer(Offer::SEVERAL_QUESTIONS);
         parameters.sweeps_changed = common.channel.both_offer(Offer::SWEEPS_CHANGED);
         Ok(Self::new(Exchange::new(host, parameters, common.pipeline.clone())?))
@@ -143,5 +143,5 @@ impl Meeting {
 
 fn is_broken(host: &Host, trust: &Trust, chain: &Subtree, has_news: bool) -> Result<bool> {
     // An unstored revocation does not move the log's end.
-    Ok(host.ledger.doubts().is_on(chain) || (has_news && !trust.is_live(chain)?))
+    Ok(host.ledger.unstored_revocations().is_on(chain) || (has_news && !trust.is_live(chain)?))
 }

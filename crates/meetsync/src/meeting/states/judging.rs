@@ -5,7 +5,7 @@ use super::{AwaitingChain, Exchanging, RevocationsOnly, State};
 use crate::fact::{Fact, Key, file};
 use crate::meeting::message::Message;
 use crate::meeting::opening::admission::{self, Admission};
-use crate::meeting::revocations_only::last_words::{Handing, Hearing};
+use crate::meeting::revocations_only::final_revocations::{Handing, Hearing};
 use crate::meeting::revocations_only::refusing::Refusing;
 use crate::meeting::{Host, Meeting, Outcome, Result};
 use crate::store::Subtree;

@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 
 use crate::meeting::common::Common;
 use crate::meeting::limits::VERSIONS;
-use crate::meeting::message::{LastWords, Message};
+use crate::meeting::message::{FinalRevocations, Message};
 use crate::meeting::opening::admission;
 use crate::meeting::opening::channel::Offer;
-use crate::meeting::revocations_only::last_words::{Handing, Heard, Hearing};
+use crate::meeting::revocations_only::final_revocations::{Handing, Heard, Hearing};
 use crate::meeting::revocations_only::refusing::Refusing;
 use crate::meeting::revocations_only::unreadable::Listening;
 use crate::meeting::revocations_only::{outdated, unreadable};
@@ -62,7 +62,7 @@ impl RevocationsOnly {
                 common.handed_bytes += heard.useful_bytes as u64;
                 common.taken_outside += heard.new;
             }
-            (Self::Refusing(refusing), Message::LastWords(words)) => {
+            (Self::Refusing(refusing), Message::FinalRevocations(words)) => {
                 let Heard { reply, new, useful_bytes } = refusing.hear(host, words)?;
                 common.handed_bytes += useful_bytes as u64;
                 common.outgoing.extend(reply);
@@ -70,7 +70,7 @@ impl RevocationsOnly {
                 common.allow_stranger(useful_bytes);
             }
             // The refuser has stored all that it was handed, and has asked for the `wanted` revocations.
-            (Self::HandingOver(handing), Message::LastWords(LastWords::Want(wanted))) => {
+            (Self::HandingOver(handing), Message::FinalRevocations(FinalRevocations::Want(wanted))) => {
                 let Some(turn) = handing.answer(host, &wanted.0)? else {
                     common.outgoing.push_back(Message::Bye);
                     common.report.reason = Some(NOT_TRUSTED.into());

@@ -121,7 +121,7 @@ impl Told {
     /// Names the keys below this one whose markers are among `items`, if so many markers take long enough to be cut
     /// short.
     pub fn ahead_of(&self, host: &Host, items: &[Item]) -> Result<Option<Message>> {
-        let marks = || items.iter().filter(|item| Tier::of(&item.address).holds_marks());
+        let marks = || items.iter().filter(|item| Tier::of(&item.address).holds_markers());
         if marks().count() < MANY_REVOCATIONS {
             return Ok(None);
         }

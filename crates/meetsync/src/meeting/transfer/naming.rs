@@ -100,12 +100,14 @@ enum Of {
 
 impl Naming {
     pub fn new(view: &View) -> Self {
-        use NewsKind::{Enrollment, Head, Orphan, Removal, RevokedSubkey};
+        use NewsKind::{Enrollment, Head, Removal, RevokedSubkey, UnattachedRevocation};
         let source =
             |is_fresh| move |(of, first)| Source { of, is_fresh, first, named: 0, asked: 0, just_asked: 0 };
-        let fresh = [Orphan, Removal, Head, Enrollment, RevokedSubkey].map(|kind| (Of::Listed(kind), 8));
+        let fresh = [UnattachedRevocation, Removal, Head, Enrollment, RevokedSubkey]
+            .map(|kind| (Of::Listed(kind), 8));
         let fresh = fresh.into_iter().chain([(Of::Revocations(Vec::new()), 0)]);
-        let held = [(Orphan, 16), (Removal, 16), (Head, 16), (Enrollment, 8), (RevokedSubkey, 16)];
+        let held =
+            [(UnattachedRevocation, 16), (Removal, 16), (Head, 16), (Enrollment, 8), (RevokedSubkey, 16)];
         let walks =
             [(Of::Unmarked(u64::MAX), 16), (Of::Revocations(Vec::from_iter(Some(0..view.end()))), 16)];
         let held = held.map(|(kind, first)| (Of::Listed(kind), first)).into_iter().chain(walks);

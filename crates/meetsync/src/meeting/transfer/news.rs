@@ -34,7 +34,7 @@ pub enum NewsMessage {
     /// The empty list, ahead of its first names, says that the sender takes any number of pages.
     RevokedBelow(List<ShortId>),
     /// The first bytes of revoked keys, which need not have an enrollment at the sender.
-    Orphans(List<ShortId>),
+    Unattached(List<ShortId>),
 }
 
 pub struct News {
@@ -83,7 +83,7 @@ impl News {
         // The first tells the peer of the backlog, even if it is empty.
         let empty = (is_first && ids.is_empty()).then(List::default);
         let ids = empty.into_iter().chain(List::pages(&ids, NAMES_AT_ONCE)).map(NewsMessage::Names);
-        let keys = List::pages(&keys, NAMES_AT_ONCE).map(NewsMessage::Orphans);
+        let keys = List::pages(&keys, NAMES_AT_ONCE).map(NewsMessage::Unattached);
         takes_pages.into_iter().chain(ids).chain(keys).map(Message::News).collect()
     }
 
@@ -108,7 +108,7 @@ impl News {
                     wanted.extend(view.items_named(name)?.is_empty().then_some(*name));
                 }
             }
-            NewsMessage::Orphans(List(keys)) => {
+            NewsMessage::Unattached(List(keys)) => {
                 let trusted = trusted_among(host, self.take_paid_for(&keys, moved_bytes))?;
                 (wanted, bytes_each) =
                     (trusted.iter().map(|key| prefix(&key.0)).collect(), EAGER_BYTES_EACH as u64);

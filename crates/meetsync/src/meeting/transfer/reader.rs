@@ -48,18 +48,18 @@ pub struct UnpackedGroup {
     pub number: Option<GroupNumber>,
     pub facts: usize,
     /// The revoked key, if the group is a revocation that only names an enrollment of that.
-    pub lone_mark: Option<Key>,
+    pub lone_marker: Option<Key>,
     pub enrollments: SmallVec<[(FactId, Key); 1]>,
     /// Those in notices too.
     pub revocations: Vec<Fact>,
 }
 
 impl UnpackedGroup {
-    fn new(number: Option<GroupNumber>, is_lone_mark: bool, facts: &[Fact]) -> Self {
+    fn new(number: Option<GroupNumber>, is_lone_marker: bool, facts: &[Fact]) -> Self {
         Self {
             number,
             facts: facts.len(),
-            lone_mark: facts.first().and_then(Fact::revoked_key).filter(|_| is_lone_mark),
+            lone_marker: facts.first().and_then(Fact::revoked_key).filter(|_| is_lone_marker),
             enrollments: facts
                 .iter()
                 .filter_map(|fact| fact.as_enrollment().map(|terms| (fact.id(), terms.key)))
@@ -122,7 +122,7 @@ impl Reader {
             if number - plan.first_unacknowledged >= MAX_LIST as u64 {
                 return Err(Failure::Protocol("it sends more than it can have in flight"));
             }
-            let (left, is_lone_mark) = (groups.len(), groups.is_lone_mark_next());
+            let (left, is_lone_marker) = (groups.len(), groups.is_lone_marker_next());
             let (facts, fault) = unpacker.group(&mut groups)?;
             self.next_group += 1;
             packed_bytes += left - groups.len();
@@ -131,7 +131,7 @@ impl Reader {
             if !facts.is_empty() {
                 batch.groups.push(UnpackedGroup::new(
                     fault.is_none().then_some(number),
-                    is_lone_mark,
+                    is_lone_marker,
                     &facts,
                 ));
                 batch.facts.push(facts);

@@ -104,7 +104,7 @@ impl Samples {
     pub fn unsought_revoked(&self, view: &View, full: &Subtree, most: usize) -> Result<Vec<Item>> {
         let mut marks = Vec::new();
         for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
-            let items = view.items(&tier.subtree(full), view.caps().marks_read)?;
+            let items = view.items(&tier.subtree(full), view.caps().markers_read)?;
             marks.extend(items.into_iter().map(|item| (address::chain_at(&item.address), item)));
         }
         let sent = self.0.get(full).map_or(&[][..], |shares| &shares[Kind::Revoked(most).index()].facts);

@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 use super::{CopyEntry, CopyState, SecondCopy, entry_of};
 use crate::ingest::Ledger;
 use crate::platform::Job;
-use crate::revocations::{HomeRecord, Stake};
+use crate::revocations::{Stake, WalRecord};
 use crate::store::{Checkpoint, View};
 
 /// An append that is under way. It holds the second copy's lock until the commit is visible, since a rewrite from an
@@ -48,7 +48,7 @@ impl Ledger {
     /// revocations are visible.
     pub(in crate::revocations) fn try_appending(
         &self,
-        new: &[(HomeRecord, Stake)],
+        new: &[(WalRecord, Stake)],
     ) -> Option<impl Sized + use<'_>> {
         let mut state = self.second_copy.as_ref()?.state.try_lock()?;
         state.append_anyway(new).then_some(state)

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{Circumstances, CopyEntry, CopyFile, CopyOwner, HomeRecord, Members, Origin, SecondCopy, Stake};
+use super::{Circumstances, CopyEntry, CopyFile, CopyOwner, Members, Origin, SecondCopy, Stake, WalRecord};
 use crate::fact::{Fact, Key};
 use crate::ingest::Ledger;
 use crate::store::{Record, Result, StoreError, View};
 
 impl CopyOwner for Ledger {
-    fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
-        let has_home = self.home.was_in_second_folder();
-        self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))?;
+    fn check_stamps(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
+        let has_wal = self.wal.was_in_second_folder();
+        self.stamps().check(self.store(), view, || Ok(has_wal && is_whole()?))?;
         self.store().stand_in_for_lost_names();
         self.check_loaded_store(view)
     }
@@ -50,20 +50,20 @@ impl CopyOwner for Ledger {
         for record in records {
             let (Some(key), end) = (record.fact.revoked_key(), view.durable_end()) else { continue };
             let origin = Circumstances::in_store(view, &key, &record)?.quiet_origin(end);
-            let at_home =
-                record.fact.revocation().map(|it| HomeRecord::of(origin.unwrap_or(Origin::Judged(end)), it));
-            uncopied.extend(at_home.map(|it| (it, Stake::CutOff)));
+            let in_wal =
+                record.fact.revocation().map(|it| WalRecord::of(origin.unwrap_or(Origin::Judged(end)), it));
+            uncopied.extend(in_wal.map(|it| (it, Stake::CutOff)));
         }
-        self.home.stand_in_for_copy(&uncopied);
+        self.wal.stand_in_for_copy(&uncopied);
         Ok(())
     }
 
     fn keeps_name_of(&self, key: &Key) -> bool {
-        self.home.doubts().is_on(&[*key])
+        self.wal.unstored_revocations().is_on(&[*key])
     }
 
     fn note_checked(&self) {
-        self.home.mend_soon();
+        self.wal.mend_soon();
     }
 }
 
@@ -96,7 +96,7 @@ impl Ledger {
         let state = &mut *copy.state.lock();
         let name_all = || -> Result<()> {
             for entries in state.file.salvage()? {
-                self.home.keep_names_of_copied(entries?.iter().map(|(fact, _)| fact));
+                self.wal.keep_names_of_copied(entries?.iter().map(|(fact, _)| fact));
             }
             Ok(())
         };
@@ -141,7 +141,7 @@ impl Ledger {
         self.second_copy.as_ref().map_or(Ok(true), |copy| copy.is_copied(view))
     }
 
-    pub(crate) fn copy_now(&self, new: &[(HomeRecord, Stake)]) {
+    pub(crate) fn copy_now(&self, new: &[(WalRecord, Stake)]) {
         self.second_copy.iter().for_each(|copy| copy.copy_now(self.store(), new));
     }
 

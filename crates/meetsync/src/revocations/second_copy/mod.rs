@@ -26,8 +26,8 @@ use parking_lot::Mutex;
 
 use self::rewritten::Rewritten;
 use self::tags::Members;
-use super::home::Stake;
-use super::{Circumstances, CopyEntry, CopyFile, HomeRecord, Origin};
+use super::wal::Stake;
+use super::{Circumstances, CopyEntry, CopyFile, Origin, WalRecord};
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Clock, Disk};
 use crate::store::{Generation, Position, Record, Result, Store, StoreError, View, unless_rewritten};
@@ -59,7 +59,7 @@ pub(crate) struct SecondCopy {
 /// What the copy's maintenance needs besides the store.
 pub(crate) trait CopyOwner {
     /// Called before a store is checked against the copy. `is_whole` tells whether the file shows no sign of a loss.
-    fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()>;
+    fn check_stamps(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()>;
 
     /// Stores those of `facts` whose keys the store does not know to be revoked, however full the disk is.
     fn restore(
@@ -102,10 +102,10 @@ struct CopyState {
 }
 
 impl CopyState {
-    fn append_anyway(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
+    fn append_anyway(&mut self, new: &[(WalRecord, Stake)]) -> bool {
         let entries = new
             .iter()
-            .filter_map(|(record, _)| Some((record.revocation()?, Circumstances::at_home(record.origin))));
+            .filter_map(|(record, _)| Some((record.revocation()?, Circumstances::in_wal(record.origin))));
         self.file.append_anyway(&entries.collect_vec()).is_ok()
     }
 
@@ -268,7 +268,7 @@ impl SecondCopy {
 
     /// Copies the revocations of a commit that the log has, but of which the WAL lacks two copies. The usual copying
     /// reads the store, and may wait for a rewrite. If it has not worked, the revocations are appended as they are.
-    pub fn copy_now(&self, store: &Store, new: &[(HomeRecord, Stake)]) {
+    pub fn copy_now(&self, store: &Store, new: &[(WalRecord, Stake)]) {
         self.copy_new(store);
         let from = new.iter().map(|(record, _)| record.log_end()).min().unwrap_or(0);
         if !store.view().and_then(|view| self.is_copied_from(&view, from)).unwrap_or(false) {
@@ -321,7 +321,7 @@ impl SecondCopy {
         // A repair or a compaction has replaced what could not be read.
         self.note_failed_rewrite(state, None);
         (state.rewritten, state.is_handed_over) = Default::default();
-        owner.check_seals(view, &mut || {
+        owner.check_stamps(view, &mut || {
             let file = state.file_to_read(store);
             let Some(last) = file.read_checkpoint()? else { return Ok(false) };
             // Damage has cost nothing while the store holds all that the copy ever did.

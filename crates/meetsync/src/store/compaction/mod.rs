@@ -58,7 +58,7 @@ pub(super) enum Keep<'a> {
     AllButCutOff(&'a (dyn Fn(&Fact) -> bool + Sync), IsSpare<'a>),
     All,
     /// Keeps everything, and also the undecodable records of a store that this one is to replace.
-    AllAndRemnantsOf(&'a Store),
+    AllAndUndecodableOf(&'a Store),
 }
 
 impl Store {

@@ -53,12 +53,12 @@ impl<'a> NewLog<'a> {
     pub fn begin(store: &'a Store, old: &View, start: Position, keep: Keep) -> Result<Self> {
         let mut new = Self::on(store, old, start, store.disk.create(&SEGMENTS.name(start))?)?;
         new.packed.carried_bytes =
-            store.carry_remnants(old, old, start, |bytes, offset| new.write_at(bytes, offset))?;
-        if let Keep::AllAndRemnantsOf(replaced) = keep {
+            store.carry_undecodable(old, old, start, |bytes, offset| new.write_at(bytes, offset))?;
+        if let Keep::AllAndUndecodableOf(replaced) = keep {
             let own = new.packed.carried_bytes;
             let write = |bytes: &[u8], offset| new.write_at(bytes, own + offset);
             new.packed.carried_bytes +=
-                replaced.carry_remnants(&replaced.view()?, old, start + own, write)?;
+                replaced.carry_undecodable(&replaced.view()?, old, start + own, write)?;
         }
         new.view.end += new.packed.carried_bytes;
         Ok(new)

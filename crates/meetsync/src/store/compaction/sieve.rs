@@ -60,7 +60,7 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
             Keep::AllButCutOff(is_needed, is_spare) => {
                 (is_cut_off(fact)? || is_spare(old, fact)?) && !is_needed(fact)
             }
-            Keep::All | Keep::AllAndRemnantsOf(_) => false,
+            Keep::All | Keep::AllAndUndecodableOf(_) => false,
         };
         if !is_dropped {
             return flagged(old, record).map(Fate::Stays);

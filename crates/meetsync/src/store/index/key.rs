@@ -136,7 +136,7 @@ fields! {
     InRole(role: Role) => &[role as u8];
     IsSubkey(role: Role) => &[u8::from(role == Role::Subkey)];
     /// A zero for a marker, and nothing for a fact.
-    IsMark(is_mark: bool) => &[0][..usize::from(is_mark)];
+    IsMarker(is_marker: bool) => &[0][..usize::from(is_marker)];
     /// An item's address, or a bound of a span.
     ItemAddress(address: &'a [u8]) => address;
     StateAndCost((state, cost): (ItemState, u16)) => &[state as u8], &cost.to_be_bytes();

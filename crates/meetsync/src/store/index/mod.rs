@@ -7,7 +7,6 @@
 mod batch_tests;
 mod block;
 mod blocks;
-mod card_file;
 pub(super) mod entry;
 mod filter;
 pub(super) mod key;
@@ -18,6 +17,7 @@ mod probing;
 mod scan;
 pub(super) mod schema;
 mod sorted_table;
+mod summary_file;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -35,7 +35,6 @@ use super::sums::{Counts, Sum};
 use crate::Caps;
 use crate::platform::{Disk, work};
 pub(super) use blocks::ReadContext;
-pub(super) use card_file::{CARD_FILES, CardFile, Cards};
 use entry::Posting;
 use filter::Hash;
 use key::IndexKey;
@@ -48,6 +47,7 @@ pub(super) use scan::Scan;
 use schema::Keyspace;
 pub(super) use sorted_table::{SortedTable, TABLE_FILES};
 use sorted_table::{SortedTableWriter, SummedRange};
+pub(super) use summary_file::{SUMMARY_FILES, SignerSummaries, SummaryFile};
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
@@ -214,7 +214,7 @@ impl Index {
                 }
             }
             let fingerprint = writer.finish()?;
-            CardFile::write(&all, fingerprint, SortedTable::card_sink(disk, number)?)?;
+            SummaryFile::write(&all, fingerprint, SortedTable::summary_sink(disk, number)?)?;
             SortedTable::open(disk, number, context).map(Arc::new)
         };
         // A table that cannot be removed now is removed at the next start.

@@ -29,7 +29,7 @@ keyspaces! {
     /// Every valid fact of the tree, every marker, and their tombstones. The sums are kept over this keyspace.
     Items, items(ItemAddress, StateAndCost);
     /// Every valid fact and every marker, by id.
-    Ids, ids(IdPrefix, IsMark);
+    Ids, ids(IdPrefix, IsMarker);
     /// The enrollments of admins and devices, by id. Nearly every fact names one, and they are few.
     Signers, signers(IdPrefix);
     /// Enrollments, by the enrolled key.
@@ -69,7 +69,7 @@ keyspaces! {
     ToRetire, to_retire(Ascending, Payload);
     /// A copy of each signer summary in the log, by its position, which the entry has in place of a record's. Only a
     /// repair reads them.
-    SpareCards, spare_cards(Ascending, Payload);
+    SpareSummaries, spare_summaries(Ascending, Payload);
     /// Notices and facts of unknown kinds, by author and kind.
     Kinds, kinds(Chain, FactKind);
     /// What the edits of a team's roster say of each key. It has the edit's version and its `via`, and the payload is

@@ -9,13 +9,13 @@ use smallvec::SmallVec;
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext, SumName};
-use super::card_file::{CARD_FILES, CardFile};
 use super::entry::{self, Posting};
 use super::filter::{Filter, Hash};
 use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
 use super::point::Entries;
 use super::scan::Scan;
 use super::schema::Keyspace;
+use super::summary_file::{SUMMARY_FILES, SummaryFile};
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged, unless_damaged};
@@ -68,7 +68,7 @@ pub struct SortedTable {
     pub entries: u64,
     source: BlockSource,
     /// Its summary file, unless that is missing.
-    cards: Option<BlockSource>,
+    summaries: Option<BlockSource>,
     /// `None` for a keyspace with no entries.
     keyspaces: [Option<KeyspaceReader>; Keyspace::COUNT],
     totals: [Tree; 3],
@@ -79,42 +79,56 @@ impl SortedTable {
     pub fn open(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<Self> {
         let file = files::open(disk, &TABLE_FILES.name(number))?;
         let bytes = file.size()?;
-        let card_file = unless_damaged(files::open(disk, &CARD_FILES.name(number)))?;
-        let source = BlockSource::new(file.clone(), salt(number), context.clone()).beside(card_file.clone());
-        let cards = card_file.map(|cards| BlockSource::new(cards, !salt(number), context).beside(Some(file)));
+        let summary_file = unless_damaged(files::open(disk, &SUMMARY_FILES.name(number)))?;
+        let source =
+            BlockSource::new(file.clone(), salt(number), context.clone()).beside(summary_file.clone());
+        let summaries = summary_file
+            .map(|summaries| BlockSource::new(summaries, !salt(number), context).beside(Some(file)));
         let footer = Footer::parse(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
-        Ok(Self::new(number, bytes, source, cards, footer))
+        Ok(Self::new(number, bytes, source, summaries, footer))
     }
 
     /// The summary file of a table that may be gone.
-    pub fn open_cards(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<CardFile> {
-        CardFile::read(BlockSource::new(files::open(disk, &CARD_FILES.name(number))?, !salt(number), context))
+    pub fn open_summaries(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<SummaryFile> {
+        SummaryFile::read(BlockSource::new(
+            files::open(disk, &SUMMARY_FILES.name(number))?,
+            !salt(number),
+            context,
+        ))
     }
 
-    pub(super) fn card_sink(disk: &dyn Disk, number: u64) -> Result<BlockSink> {
-        Ok(BlockSink::new(disk.create(&CARD_FILES.name(number))?, !salt(number)))
+    pub(super) fn summary_sink(disk: &dyn Disk, number: u64) -> Result<BlockSink> {
+        Ok(BlockSink::new(disk.create(&SUMMARY_FILES.name(number))?, !salt(number)))
     }
 
     /// Removes a table and its summary file.
     pub fn remove(disk: &dyn Disk, number: u64) -> Result<()> {
-        let [table, cards] = [TABLE_FILES, CARD_FILES].map(|series| disk.remove(&series.name(number)));
-        Ok(table.and(cards)?)
+        let [table, summaries] = [TABLE_FILES, SUMMARY_FILES].map(|series| disk.remove(&series.name(number)));
+        Ok(table.and(summaries)?)
     }
 
     /// Fails if its summary file is missing.
-    pub fn cards(&self) -> Result<&BlockSource> {
-        self.cards.as_ref().ok_or_else(|| damaged(format!("{} is missing", CARD_FILES.name(self.number))))
+    pub fn summaries(&self) -> Result<&BlockSource> {
+        self.summaries
+            .as_ref()
+            .ok_or_else(|| damaged(format!("{} is missing", SUMMARY_FILES.name(self.number))))
     }
 
-    fn read_whole_card_file(&self) -> Result<()> {
-        let cards = CardFile::read(self.cards()?.in_order())?;
-        if cards.fingerprint != self.footer.fingerprint {
+    fn read_whole_summary_file(&self) -> Result<()> {
+        let summaries = SummaryFile::read(self.summaries()?.in_order())?;
+        if summaries.fingerprint != self.footer.fingerprint {
             return Err(damaged("a card file is not that of its index"));
         }
-        cards.blocks().try_for_each(|block| block.map(drop))
+        summaries.blocks().try_for_each(|block| block.map(drop))
     }
 
-    fn new(number: u64, bytes: u64, source: BlockSource, cards: Option<BlockSource>, footer: Footer) -> Self {
+    fn new(
+        number: u64,
+        bytes: u64,
+        source: BlockSource,
+        summaries: Option<BlockSource>,
+        footer: Footer,
+    ) -> Self {
         let keyspace = |index: usize| {
             Some(KeyspaceReader::new(Keyspace::from_repr(index as u8)?, footer.keyspaces[index]?))
         };
@@ -125,7 +139,7 @@ impl SortedTable {
             bytes,
             entries,
             source,
-            cards,
+            summaries,
             keyspaces: std::array::from_fn(keyspace),
             totals,
             footer,
@@ -134,8 +148,8 @@ impl SortedTable {
 
     /// The same table, for one sequential pass that bypasses the cache.
     pub fn in_order(&self) -> Self {
-        let cards = self.cards.as_ref().map(BlockSource::in_order);
-        Self::new(self.number, self.bytes, self.source.in_order(), cards, self.footer.clone())
+        let summaries = self.summaries.as_ref().map(BlockSource::in_order);
+        Self::new(self.number, self.bytes, self.source.in_order(), summaries, self.footer.clone())
     }
 
     /// Tells these tables from others with the same names, as in an old copy. It is a sum over their entries,
@@ -179,7 +193,7 @@ impl SortedTable {
         let table = self.in_order();
         table.source.context.health.watch(table.source.footer())?;
         table.source.context.health.watch(table.usage())?;
-        table.source.context.health.watch(table.read_whole_card_file())?;
+        table.source.context.health.watch(table.read_whole_summary_file())?;
         let mut cursors = Vec::new();
         for (keyspace, reader) in Keyspace::iter().zip(&table.keyspaces) {
             reader.as_ref().map(|reader| reader.filter(&table.source)).transpose()?;

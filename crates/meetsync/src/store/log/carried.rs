@@ -1,4 +1,4 @@
-//! An [undecodable record](super::remnants) as a compaction **carries** it over, to a gap at the start of the new log.
+//! An [undecodable record](super::undecodable) as a compaction **carries** it over, to a gap at the start of the new log.
 //!
 //! The record stays the same byte for byte, and is stored with its old position, which its checksum covers. The signer
 //! summaries that it referred to disappear with the old log, and an enrollment may be dropped. So the keys of those of
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packing::{MAX_PACKED_BYTES, MAX_PACKED_MEMBERS};
 use super::record::UncheckedRecord;
-use super::remnants::{HeldEnrollments, Remnant, keys_for};
+use super::undecodable::{HeldEnrollments, UndecodableRecord, keys_for};
 use super::{Log, Position};
 use crate::fact::Key;
 use crate::store::error::Result;
@@ -33,23 +33,27 @@ struct Carried<'a> {
 }
 
 impl Log {
-    /// The bytes that stand for `remnant` at position `at` of another log.
+    /// The bytes that stand for `undecodable_record` at position `at` of another log.
     pub(in crate::store) fn carry(
         &self,
-        remnant: &Remnant,
+        undecodable_record: &UndecodableRecord,
         held: &impl HeldEnrollments,
         at: Position,
     ) -> Result<Vec<u8>> {
-        let (on_cards, failed_read) = self.keys_on_cards(remnant);
+        let (on_summaries, failed_read) = self.keys_on_summaries(undecodable_record);
         failed_read.map_or(Ok(()), Err)?;
         let mut keys = Vec::new();
-        for hint in remnant.record.hints.members() {
+        for hint in undecodable_record.record.hints.members() {
             let enrolled = held.keys_with(hint)?;
             keys.extend(
-                keys_for(hint, &on_cards, &enrolled).iter().take(MAX_KEYS_PER_MEMBER).map(|key| key.0),
+                keys_for(hint, &on_summaries, &enrolled).iter().take(MAX_KEYS_PER_MEMBER).map(|key| key.0),
             );
         }
-        let carried = Carried { written_at: remnant.record.at, record: &remnant.record.to_bytes(), keys };
+        let carried = Carried {
+            written_at: undecodable_record.record.at,
+            record: &undecodable_record.record.to_bytes(),
+            keys,
+        };
         let body = postcard::to_stdvec(&carried).map_err(std::io::Error::other)?;
         let mut bytes = [&MARKER[..], &(body.len() as u16).to_le_bytes(), &body].concat();
         files::append_checksum(at, &mut bytes, 0);
@@ -57,13 +61,13 @@ impl Log {
     }
 }
 
-pub(super) fn parse(at: Position, bytes: &[u8]) -> Option<Remnant<'_>> {
+pub(super) fn parse(at: Position, bytes: &[u8]) -> Option<UndecodableRecord<'_>> {
     let body_len = u16::from_le_bytes(*bytes.strip_prefix(&MARKER)?.first_chunk()?);
     let len = HEADER_BYTES + usize::from(body_len) + CHECKSUM_BYTES;
     let checked = files::strip_checksum(at, bytes.get(..len).filter(|_| len <= MAX_CARRIED_BYTES)?)?;
     let Carried { written_at, record, keys } = postcard::from_bytes(&checked[HEADER_BYTES..]).ok()?;
     let is_in_range = files::is_in_range(written_at) && record.len() <= MAX_PACKED_BYTES;
-    Some(Remnant {
+    Some(UndecodableRecord {
         place: at..at + len as u64,
         record: UncheckedRecord::parse(is_in_range.then_some(written_at)?, record).ok()?,
         carried_keys: Some(keys.into_iter().map(Key).collect()),

@@ -1,10 +1,10 @@
 //! **Hints**: the first bytes of what a record takes from signer summaries, so that the record can be
-//! [rebuilt](super::remnants) without those summaries.
+//! [rebuilt](super::undecodable) without those summaries.
 //!
 //! The hints follow the packed fact: one for the `via`, and one for each member that has a signer summary. Format 13
 //! had none.
 
-use super::packing::{Card, PackedRecord};
+use super::packing::{PackedRecord, SignerSummary};
 use crate::fact::Fact;
 
 /// Another enrollment with the same hint costs one more try.
@@ -18,7 +18,7 @@ impl<'a> Hints<'a> {
     pub fn len_after(packed: &PackedRecord) -> usize {
         match packed {
             PackedRecord::Subkey { .. } => VIA_BYTES,
-            PackedRecord::Roster { cards, .. } => VIA_BYTES + cards.len() * MEMBER_BYTES,
+            PackedRecord::Roster { summaries, .. } => VIA_BYTES + summaries.len() * MEMBER_BYTES,
             _ => 0,
         }
     }
@@ -30,15 +30,15 @@ impl<'a> Hints<'a> {
             bytes.extend(&via.0[..VIA_BYTES]);
         }
         if let (PackedRecord::Roster { others, .. }, Some(roster)) = (packed, fact.as_roster()) {
-            let with_cards = roster.members.iter().filter(|key| !others.contains(&key.0));
-            with_cards.for_each(|key| bytes.extend(&key.0[..MEMBER_BYTES]));
+            let with_summaries = roster.members.iter().filter(|key| !others.contains(&key.0));
+            with_summaries.for_each(|key| bytes.extend(&key.0[..MEMBER_BYTES]));
         }
         bytes
     }
 
     /// The two hints that stand for a signer summary's enrollment: as a `via`, and as a member.
-    pub fn of(card: &'a Card) -> (&'a [u8], &'a [u8]) {
-        (&card.id[..VIA_BYTES], &card.key[..MEMBER_BYTES])
+    pub fn of(summary: &'a SignerSummary) -> (&'a [u8], &'a [u8]) {
+        (&summary.id[..VIA_BYTES], &summary.key[..MEMBER_BYTES])
     }
 
     pub fn via(&self) -> Option<&'a [u8]> {

@@ -32,7 +32,7 @@ pub enum PackedRecord<'a> {
     Signer {
         #[serde(with = "serde_bytes")]
         fact: &'a [u8],
-        card: Card<'a>,
+        summary: SignerSummary<'a>,
     },
     /// `terms` is `None` in the usual case: the sponsor's scope, and no guardians, label or allowance.
     Subkey {
@@ -47,7 +47,7 @@ pub enum PackedRecord<'a> {
         team: Option<Cow<'a, Scope>>,
         version: u64,
         /// The members that have signer summaries, nearest first. Each distance is relative to the one before.
-        cards: Vec<Distance>,
+        summaries: Vec<Distance>,
         others: Vec<[u8; 32]>,
     },
     /// A subkey's revocation by its sponsor. It refers to the subkey's enrollment, which has the consent.
@@ -76,7 +76,7 @@ pub struct SubkeyTerms {
 
 /// A signer summary comes directly after its fact. Its length varies with the scope.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub struct Card<'a> {
+pub struct SignerSummary<'a> {
     /// Where to look first for the fact, if the rest of the signer summary is damaged.
     #[serde(with = "postcard::fixint::le")]
     pub fact_len: u16,
@@ -85,7 +85,7 @@ pub struct Card<'a> {
     pub scope: &'a str,
 }
 
-impl<'a> Card<'a> {
+impl<'a> SignerSummary<'a> {
     pub const KEY_OFFSET: usize = size_of::<u16>();
     const FIXED_BYTES: usize = Self::KEY_OFFSET + 64;
     pub const MAX_BYTES: usize = Self::FIXED_BYTES + 2 + MAX_SCOPE_BYTES;
@@ -113,24 +113,25 @@ pub trait EarlierRecords {
     /// The record of the fact's `via`, if that is an enrollment.
     fn via(&self, fact: &Fact) -> Result<Option<Record>, Self::Error>;
     /// The position of a signer summary of each member of a roster.
-    fn cards_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>, Self::Error>;
+    fn summaries_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>, Self::Error>;
 }
 
 impl<'a> PackedRecord<'a> {
     pub fn whole(fact: &'a Fact) -> Self {
-        Card::of(fact).map_or(Self::Whole(fact.bytes()), |card| Self::Signer { fact: fact.bytes(), card })
+        SignerSummary::of(fact)
+            .map_or(Self::Whole(fact.bytes()), |summary| Self::Signer { fact: fact.bytes(), summary })
     }
 
     /// The positions of the signer summaries that it refers to, if it lies at `at`.
-    pub fn cards(&self, at: Position) -> Vec<Position> {
+    pub fn summaries(&self, at: Position) -> Vec<Position> {
         let (signed, steps) = match self {
             Self::Subkey { signed, .. } => (signed, &[][..]),
-            Self::Roster { signed, cards, .. } => (signed, &cards[..]),
+            Self::Roster { signed, summaries, .. } => (signed, &summaries[..]),
             _ => return Vec::new(),
         };
-        let members = steps.iter().scan(at, |card, step| {
-            *card = card.saturating_sub(*step);
-            Some(*card)
+        let members = steps.iter().scan(at, |summary, step| {
+            *summary = summary.saturating_sub(*step);
+            Some(*summary)
         });
         members.chain([at.saturating_sub(signed.rests_on)]).collect()
     }
@@ -144,28 +145,28 @@ impl<'a> PackedRecord<'a> {
         };
         let via = earlier.via(fact)?;
         let signer = via.as_ref().and_then(|via| match (via.form, via.fact.as_enrollment()?) {
-            (Form::Signer(card), enrollment) if enrollment.key == fact.author() => {
-                Some((card, &enrollment.scope))
+            (Form::Signer(summary), enrollment) if enrollment.key == fact.author() => {
+                Some((summary, &enrollment.scope))
             }
             _ => None,
         });
         Ok(match (fact.body(), signer) {
-            (Body::Enrollment(body), Some((card, scope))) if body.role == Role::Subkey => {
+            (Body::Enrollment(body), Some((summary, scope))) if body.role == Role::Subkey => {
                 let (key, consent) = (body.key.0, halves(body.consent));
-                Self::Subkey { signed: signed(card), key, consent, terms: SubkeyTerms::of(body, scope) }
+                Self::Subkey { signed: signed(summary), key, consent, terms: SubkeyTerms::of(body, scope) }
             }
-            (Body::Roster(body), Some((card, scope))) if body.members.len() <= MAX_PACKED_MEMBERS => {
-                let (mut cards, mut others) = (Vec::with_capacity(body.members.len()), Vec::new());
-                for (key, card) in body.members.iter().zip(earlier.cards_of(fact, &body.members)?) {
-                    match card {
-                        Some(card) => cards.push(at - card),
+            (Body::Roster(body), Some((summary, scope))) if body.members.len() <= MAX_PACKED_MEMBERS => {
+                let (mut summaries, mut others) = (Vec::with_capacity(body.members.len()), Vec::new());
+                for (key, summary) in body.members.iter().zip(earlier.summaries_of(fact, &body.members)?) {
+                    match summary {
+                        Some(summary) => summaries.push(at - summary),
                         None => others.push(key.0),
                     }
                 }
-                cards.sort_unstable();
-                (1..cards.len()).rev().for_each(|place| cards[place] -= cards[place - 1]);
+                summaries.sort_unstable();
+                (1..summaries.len()).rev().for_each(|place| summaries[place] -= summaries[place - 1]);
                 let team = (body.team != *scope).then_some(Cow::Borrowed(&body.team));
-                Self::Roster { signed: signed(card), team, version: body.version, cards, others }
+                Self::Roster { signed: signed(summary), team, version: body.version, summaries, others }
             }
             _ => Self::whole(fact),
         })

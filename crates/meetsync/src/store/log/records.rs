@@ -15,7 +15,7 @@ use crate::store::files;
 pub enum Skimmed {
     /// A subkey's enrollment or a roster, with the position of its author's signer summary.
     Packed {
-        card: Position,
+        summary: Position,
         date: Date,
         len: usize,
     },
@@ -141,9 +141,9 @@ impl Records {
         let (network, health) = (self.log.network, self.log.health.clone());
         let verify = move |batch: Result<Vec<Record>>| {
             let batch = batch?;
-            let doubted = batch.iter().filter(|record| record.is_of_earlier_format);
+            let unconfirmed_keys = batch.iter().filter(|record| record.is_of_earlier_format);
             let (places, facts): (Vec<Position>, Vec<Fact>) =
-                doubted.map(|record| (record.at, record.fact.clone())).unzip();
+                unconfirmed_keys.map(|record| (record.at, record.fact.clone())).unzip();
             match verify_on(threads, network, &facts).iter().position(|fact| fact.is_err()) {
                 Some(forged) => health.watch(Err(lost(places[forged]))),
                 None => Ok(batch),
@@ -188,10 +188,10 @@ impl Records {
             && let PackedRecord::Subkey { signed, .. } | PackedRecord::Roster { signed, .. } = &record.packed
             && record.is_sound()
         {
-            let (card, date, len) =
+            let (summary, date, len) =
                 (self.position.saturating_sub(signed.rests_on), signed.date, record.len());
             self.position += len as u64;
-            return Ok(Some(Skimmed::Packed { card, date, len }));
+            return Ok(Some(Skimmed::Packed { summary, date, len }));
         }
         Ok(self.next().transpose()?.map(Skimmed::Whole))
     }

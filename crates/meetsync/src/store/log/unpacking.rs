@@ -1,6 +1,8 @@
 //! Rebuilds a packed fact from its record. Only the fact's checksum says whether the result is right.
 
-use super::packing::{Card, MAX_PACKED_MEMBERS, PackedRecord, SignedPart, SubkeyTerms, sponsors_proof};
+use super::packing::{
+    MAX_PACKED_MEMBERS, PackedRecord, SignedPart, SignerSummary, SubkeyTerms, sponsors_proof,
+};
 use super::record::UncheckedRecord;
 use super::{Log, Position};
 use crate::fact::limits::MAX_ENROLLMENT_BYTES;
@@ -10,15 +12,15 @@ use crate::platform::work;
 use crate::store::error::StoreError;
 
 /// Signer summaries within this many bytes of each other are fetched by one read. A team is often enrolled all at once.
-const NEARBY_CARDS_BYTES: u64 = 8 << 10;
+const NEARBY_SUMMARIES_BYTES: u64 = 8 << 10;
 
 /// Which of an enrollment's two copies to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SignerSource {
-    Cards,
+    SignerSummaries,
     /// The fact if it is intact, and otherwise the signer summary. For each member of a roster, either may be the
     /// damaged one.
-    FactsOrCards,
+    FactsOrSummaries,
 }
 
 pub enum UnpackError {
@@ -44,7 +46,7 @@ pub struct SignerInfo {
 }
 
 impl SignerInfo {
-    pub fn of(Card { fact_len, key, id, scope }: Card) -> Option<Self> {
+    pub fn of(SignerSummary { fact_len, key, id, scope }: SignerSummary) -> Option<Self> {
         Some(Self { fact_len, key: Key(key), id: FactId(id), scope: scope.parse().ok()? })
     }
 }
@@ -63,19 +65,19 @@ impl RecordUnpacker<'_> {
         match packed {
             PackedRecord::Whole(fact) => Fact::decode(fact).map_err(|_| UnpackError::Garbled),
             // No signature covers the signer summary, and later records will rest on it.
-            PackedRecord::Signer { fact, card } => Fact::decode(fact)
+            PackedRecord::Signer { fact, summary } => Fact::decode(fact)
                 .ok()
-                .filter(|fact| Card::of(fact).as_ref() == Some(card))
+                .filter(|fact| SignerSummary::of(fact).as_ref() == Some(summary))
                 .ok_or(UnpackError::Garbled),
-            PackedRecord::Roster { cards, .. } if cards.len() > MAX_PACKED_MEMBERS => {
+            PackedRecord::Roster { summaries, .. } if summaries.len() > MAX_PACKED_MEMBERS => {
                 Err(UnpackError::Garbled)
             }
             PackedRecord::Subkey { signed, .. } => {
                 self.subkey_under(&self.signer(before(signed.rests_on)?)?, packed)
             }
-            PackedRecord::Roster { signed, team, version, cards, others } => {
+            PackedRecord::Roster { signed, team, version, summaries, others } => {
                 let signer = self.signer(before(signed.rests_on)?)?;
-                let distances = cards.iter().scan(0, |sum: &mut u64, step| {
+                let distances = summaries.iter().scan(0, |sum: &mut u64, step| {
                     *sum = sum.saturating_add(*step);
                     Some(*sum)
                 });
@@ -84,7 +86,7 @@ impl RecordUnpacker<'_> {
                 let roster = Roster::new(team.as_deref().cloned().unwrap_or(signer.scope), *version, keys);
                 // No signature covers a repeated member, so repeats would let a planted record reach as far as its
                 // thief likes.
-                if roster.members.len() != cards.len() + others.len() {
+                if roster.members.len() != summaries.len() + others.len() {
                     return Err(UnpackError::Garbled);
                 }
                 self.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster))
@@ -111,9 +113,9 @@ impl RecordUnpacker<'_> {
     }
 
     /// The bytes of the signer summary that belongs at `at`.
-    pub fn card(&self, at: Position) -> Result<Vec<u8>> {
+    pub fn summary(&self, at: Position) -> Result<Vec<u8>> {
         let SignerInfo { fact_len, key, id, scope } = self.signer(at)?;
-        Ok(Card { fact_len, key: key.0, id: id.0, scope: scope.as_str() }.to_bytes())
+        Ok(SignerSummary { fact_len, key: key.0, id: id.0, scope: scope.as_str() }.to_bytes())
     }
 
     pub fn assemble(
@@ -140,55 +142,59 @@ impl RecordUnpacker<'_> {
     }
 
     pub fn signer(&self, at: Position) -> Result<SignerInfo> {
-        let mut buffer = [0; Card::MAX_BYTES];
-        let card: Option<Card> = postcard::from_bytes(self.log.bytes_at(at, &mut buffer)?).ok();
-        if self.source == SignerSource::FactsOrCards
-            && let Some(fact) = self.fact_before(at, card.as_ref())?
+        let mut buffer = [0; SignerSummary::MAX_BYTES];
+        let summary: Option<SignerSummary> = postcard::from_bytes(self.log.bytes_at(at, &mut buffer)?).ok();
+        if self.source == SignerSource::FactsOrSummaries
+            && let Some(fact) = self.fact_before(at, summary.as_ref())?
             && let Some(Enrollment { key, scope, .. }) = fact.as_enrollment()
         {
             let fact_len = fact.bytes().len() as u16;
             return Ok(SignerInfo { fact_len, key: *key, id: fact.id(), scope: scope.clone() });
         }
-        card.and_then(SignerInfo::of).ok_or(UnpackError::Garbled)
+        summary.and_then(SignerInfo::of).ok_or(UnpackError::Garbled)
     }
 
     /// The intact fact that ends at `end`. Any part of its signer summary may be damaged, so if the signer summary's id
     /// does not match, the signatures decide.
-    fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
+    fn fact_before(&self, end: Position, summary: Option<&SignerSummary>) -> Result<Option<Fact>> {
         work::note_read().map_err(StoreError::from)?;
         let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));
         let mut buffer = vec![0; (end - start) as usize];
         let bytes = self.log.bytes_at(start, &mut buffer)?;
         let is_intact = |fact: &Fact| {
-            card.is_some_and(|card| card.id == fact.id().0)
+            summary.is_some_and(|summary| summary.id == fact.id().0)
                 || verify(self.log.network, std::slice::from_ref(fact)).iter().all(|checked| checked.is_ok())
         };
-        let lengths = card.map(|card| card.fact_len.into()).into_iter().chain(1..=bytes.len());
+        let lengths = summary.map(|summary| summary.fact_len.into()).into_iter().chain(1..=bytes.len());
         let starts = lengths.filter_map(|len| bytes.len().checked_sub(len));
         Ok(starts.filter_map(|start| Fact::decode(&bytes[start..]).ok()).find(is_intact))
     }
 
-    /// `cards` are in descending order.
-    fn read_members(&mut self, mut cards: &[Position]) -> Result<()> {
-        const KEY_END: usize = Card::KEY_OFFSET + size_of::<Key>();
-        if self.source == SignerSource::FactsOrCards {
-            self.members =
-                cards.iter().map(|card| Ok((self.signer(*card)?.key, *card))).collect::<Result<_>>()?;
+    /// `summaries` are in descending order.
+    fn read_members(&mut self, mut summaries: &[Position]) -> Result<()> {
+        const KEY_END: usize = SignerSummary::KEY_OFFSET + size_of::<Key>();
+        if self.source == SignerSource::FactsOrSummaries {
+            self.members = summaries
+                .iter()
+                .map(|summary| Ok((self.signer(*summary)?.key, *summary)))
+                .collect::<Result<_>>()?;
             return Ok(());
         }
         let mut buffer = Vec::new();
-        while let Some(&last) = cards.first() {
-            let lowest = last.saturating_sub(NEARBY_CARDS_BYTES).max(self.log.segment_of(last));
-            let (nearby, rest) = cards.split_at(cards.partition_point(|card| *card >= lowest).max(1));
+        while let Some(&last) = summaries.first() {
+            let lowest = last.saturating_sub(NEARBY_SUMMARIES_BYTES).max(self.log.segment_of(last));
+            let (nearby, rest) =
+                summaries.split_at(summaries.partition_point(|summary| *summary >= lowest).max(1));
             let first = nearby[nearby.len() - 1];
             buffer.resize((last - first) as usize + KEY_END, 0);
             let bytes = self.log.bytes_at(first, &mut buffer)?;
-            for card in nearby {
-                let key =
-                    bytes.get((card - first) as usize + Card::KEY_OFFSET..).and_then(<[u8]>::first_chunk);
-                self.members.push((Key(*key.ok_or(UnpackError::Garbled)?), *card));
+            for summary in nearby {
+                let key = bytes
+                    .get((summary - first) as usize + SignerSummary::KEY_OFFSET..)
+                    .and_then(<[u8]>::first_chunk);
+                self.members.push((Key(*key.ok_or(UnpackError::Garbled)?), *summary));
             }
-            cards = rest;
+            summaries = rest;
         }
         Ok(())
     }

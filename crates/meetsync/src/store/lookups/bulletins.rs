@@ -50,8 +50,8 @@ impl View {
     /// not suffice stands for its whole subtree. So a thief who revokes many keys affects only its own subtree. The
     /// rest of that share vouches for the subtree's unrevoked members.
     pub fn revoked_members_below(&self, top: &Subtree, room: usize) -> Result<BulletinContents> {
-        let marks_below = |subtree: &Subtree| Tier::RevokedMembers.subtree(subtree);
-        let (mut own, mut children, mut rest) = (Vec::new(), Vec::new(), marks_below(top));
+        let markers_below = |subtree: &Subtree| Tier::RevokedMembers.subtree(subtree);
+        let (mut own, mut children, mut rest) = (Vec::new(), Vec::new(), markers_below(top));
         while let Some(mark) = self.items(&rest, 1)?.pop() {
             if own.len() + children.len() == room {
                 let vouched = self.members_to_vouch_for(top, room.saturating_sub(1))?;
@@ -59,8 +59,8 @@ impl View {
             }
             match address::chain_at(&mark.address).get(top.len()).map(|key| top.child(*key)) {
                 Some(child) => {
-                    rest.start = marks_below(&child).end;
-                    children.push((self.sum(&marks_below(&child), &Counts::default())?.count, child));
+                    rest.start = markers_below(&child).end;
+                    children.push((self.sum(&markers_below(&child), &Counts::default())?.count, child));
                 }
                 None => {
                     rest.start = successor(&mark.address);

@@ -288,8 +288,8 @@ impl View {
             Some(enrollment) => (self.chain_of(fact)?, enrollment.role),
             None => (Subtree::default(), Role::Admin),
         };
-        let id = address::mark_id(&sponsor, role, &key);
-        Ok(Some(Item { id, address: address::of_mark(&sponsor, role, &key, &id), at }))
+        let id = address::marker_id(&sponsor, role, &key);
+        Ok(Some(Item { id, address: address::of_marker(&sponsor, role, &key, &id), at }))
     }
 
     /// The addresses at which to divide `span`, in order. In each tier it descends to the first subtree whose

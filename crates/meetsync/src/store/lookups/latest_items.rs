@@ -22,7 +22,7 @@ const COMPARED_IN_COMMIT: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount)]
 pub(crate) enum NewsKind {
     /// The revocation of a key that has no live enrollment here.
-    Orphan,
+    UnattachedRevocation,
     /// A signer's highest roster for a team, if that or a recent one before it drops a member.
     Removal,
     /// Any other such roster.
@@ -285,7 +285,7 @@ mod tests {
     fn an_earlier_release_and_this_one_read_each_others_lists_as_empty() {
         type Earlier = [Vec<Vec<u8>>; 3];
         let mut latest = LatestItems::default();
-        latest.push(NewsKind::Orphan, item(1, 1, "r"));
+        latest.push(NewsKind::UnattachedRevocation, item(1, 1, "r"));
         let read: Earlier = postcard::from_bytes(&postcard::to_stdvec(&latest).unwrap()).unwrap();
         assert_eq!(read, Earlier::default());
         let earlier: Earlier = [vec![], vec![], vec![vec![0; 200]]];

@@ -91,7 +91,7 @@ impl NewestFacts {
         {
             let is_among_them = state == ItemState::Live
                 // A marker's position is that of its enrollment.
-                && (Tier::of(address).holds_marks() || self.positions.contains(&at));
+                && (Tier::of(address).holds_markers() || self.positions.contains(&at));
             // An address can have several entries, and the next walk must get further than this one.
             if (steps == 0 && *address > *span.start) || (is_among_them && !take(at, cost)) {
                 return Ok(Some(address.to_vec()..span.end.clone()));

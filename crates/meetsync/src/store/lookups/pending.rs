@@ -74,8 +74,8 @@ impl View {
             fact.id().0.starts_with(id) && fact.via() == Some(FactId(*via)) && fact.author().0 == author
         };
         let mut scan = self.index.scan(&schema::ids().starting_with(id))?;
-        while let Some((is_mark, later)) = scan.rest() {
-            if is_mark.is_empty() && later > at {
+        while let Some((is_marker, later)) = scan.rest() {
+            if is_marker.is_empty() && later > at {
                 match self.read(later) {
                     Err(StoreError::Io(_)) => return Ok(true),
                     read => {

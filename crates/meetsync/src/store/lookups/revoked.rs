@@ -9,7 +9,7 @@ use crate::store::index::schema;
 use crate::store::log::Record;
 use crate::store::view::View;
 
-const MARKS_AT_ONCE: usize = 4096;
+const MARKERS_AT_ONCE: usize = 4096;
 
 impl View {
     /// Whether `record` is a **quiet** revocation. Such a revocation is in force, but does not count as held: it is not
@@ -36,8 +36,8 @@ impl View {
     }
 
     /// The first few live markers of `span`. `span` is changed to begin behind them.
-    pub fn next_marks(&self, span: &mut Span) -> Result<Vec<Item>> {
-        let marks = self.items(span, MARKS_AT_ONCE)?;
+    pub fn next_markers(&self, span: &mut Span) -> Result<Vec<Item>> {
+        let marks = self.items(span, MARKERS_AT_ONCE)?;
         if let Some(last) = marks.last() {
             span.start = successor(&last.address);
         }

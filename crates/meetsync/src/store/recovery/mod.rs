@@ -9,7 +9,7 @@ pub(super) mod damage_note;
 pub(super) mod lost_rosters;
 pub(super) mod progress;
 pub(super) mod reindexing;
-pub(super) mod remnants;
 pub(super) mod repair;
 pub(super) mod restoring;
 pub(super) mod salvage;
+pub(super) mod undecodable;

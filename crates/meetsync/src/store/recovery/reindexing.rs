@@ -81,7 +81,7 @@ impl Store {
             view.index_record(record)?;
         } else {
             // A repair may find a fact twice, and records may refer to either signer summary.
-            view.index_card_of(record);
+            view.index_summary_of(record);
         }
         Ok(())
     }
@@ -191,7 +191,7 @@ impl Run<'_> {
                 _ => done.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
             }
             done.has_unconverted_records |= record.is_of_earlier_format;
-            spare_stranded_cards(view, &record, &done.closed, &mut done.stranded)?;
+            spare_stranded_summaries(view, &record, &done.closed, &mut done.stranded)?;
             store.index_privately(view, &record)?;
         }
         done.next = salvage.place();
@@ -226,19 +226,19 @@ impl Run<'_> {
 
 /// Makes a spare copy of each signer summary that `record` refers to and that has outlived its own record, so that the
 /// summary has two copies again. `stranded` has the summaries that were seen before.
-fn spare_stranded_cards(
+fn spare_stranded_summaries(
     view: &mut View,
     record: &Record,
     intact: &[Extent],
     stranded: &mut BTreeSet<Position>,
 ) -> Result<()> {
-    for at in view.log.cards_under(record)? {
+    for at in view.log.summaries_under(record)? {
         let extent = intact.get(intact.partition_point(|extent| extent.end <= at));
         if extent.is_none_or(|extent| at < extent.start)
             && stranded.insert(at)
-            && let Some(card) = view.log.card_at(at)?
+            && let Some(summary) = view.log.summary_at(at)?
         {
-            view.index_spare_card(at, &card);
+            view.index_spare_summary(at, &summary);
         }
     }
     Ok(())

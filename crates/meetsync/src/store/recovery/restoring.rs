@@ -17,7 +17,7 @@ use crate::platform::Disk;
 use crate::store::error::{Result, unless_damaged};
 use crate::store::head::Head;
 use crate::store::health::Health;
-use crate::store::index::{CardFile, Cards, Index, ReadContext, SortedTable, schema};
+use crate::store::index::{Index, ReadContext, SignerSummaries, SortedTable, SummaryFile, schema};
 use crate::store::log::{Extent, Log, MAX_RECORD_BYTES, Place, Position, SEGMENTS};
 use crate::store::manifest::Manifest;
 use crate::store::view::View;
@@ -52,7 +52,7 @@ impl<'a> Restoring<'a> {
         let mut end = (from == 0).then_some(0);
         for segment in self.segments()?.iter().filter(|segment| segment.end > from) {
             // A file may be missing or cut short.
-            end.map(|end| self.restore_cards(end..segment.start)).transpose()?;
+            end.map(|end| self.restore_summaries(end..segment.start)).transpose()?;
             self.lost.extend(end.map(|end| end..segment.start));
             match self.restore_segment(segment, from.max(segment.start), pause)? {
                 ControlFlow::Break(paused) => return Ok(Some(paused)),
@@ -130,7 +130,7 @@ impl<'a> Restoring<'a> {
             let limit = segment.end.min(paused + 2 * MAX_RECORD_BYTES as u64);
             let mut next = self.next_record(&log, damage..limit, segment)?;
             // What looked lost may only have been waiting for these signer summaries.
-            if self.restore_cards(damage..next.unwrap_or(limit))? {
+            if self.restore_summaries(damage..next.unwrap_or(limit))? {
                 next = self.next_record(&log, damage..limit, segment)?;
             }
             if next.is_none() && limit < segment.end {
@@ -171,35 +171,36 @@ impl<'a> Restoring<'a> {
     }
 
     /// Writes back the signer summaries that lay in the `damaged` range, and returns whether there were any.
-    fn restore_cards(&self, damaged: Range<Position>) -> Result<bool> {
+    fn restore_summaries(&self, damaged: Range<Position>) -> Result<bool> {
         // Where no record ever was, as between two segments, the index is left unread: it may be what has failed.
         if damaged.end <= damaged.start + 1 || !self.extents.iter().any(|it| it.segment < damaged.end) {
             return Ok(false);
         }
         let segment_of =
             |at: Position| self.extents.iter().map(|it| it.segment).rfind(|segment| *segment <= at);
-        let cards = self.spare_cards(damaged)?.into_iter().into_group_map_by(|(at, _)| segment_of(*at));
-        for (segment, cards) in cards.iter().sorted() {
+        let summaries =
+            self.spare_summaries(damaged)?.into_iter().into_group_map_by(|(at, _)| segment_of(*at));
+        for (segment, summaries) in summaries.iter().sorted() {
             // Write them even if the bytes look right: after a sync that failed, they may be only in the page cache.
-            segment.map_or(Ok(()), |segment| self.write(segment, cards))?;
+            segment.map_or(Ok(()), |segment| self.write(segment, summaries))?;
         }
-        Ok(!cards.is_empty())
+        Ok(!summaries.is_empty())
     }
 
     /// The spare signer summaries that lie wholly in `range`. They come from as much of the index as is intact, and
     /// from the summary files if part of the index is not.
-    fn spare_cards(&self, range: Range<Position>) -> Result<Cards> {
+    fn spare_summaries(&self, range: Range<Position>) -> Result<SignerSummaries> {
         if self.is_of_another_store()? {
             return Ok(Vec::new());
         }
-        let mut cards = Vec::new();
+        let mut summaries = Vec::new();
         let mut read_table = |table: Arc<SortedTable>| -> Result<()> {
             let index = Index::of([table]);
-            let mut scan = index.scan(&schema::spare_cards())?;
-            scan.skip_to(&schema::spare_cards().with(range.start))?;
+            let mut scan = index.scan(&schema::spare_summaries())?;
+            scan.skip_to(&schema::spare_summaries().with(range.start))?;
             while let Some((fields, at)) = scan.rest().filter(|(_, at)| range.contains(at)) {
-                let card = fields.get(size_of::<Position>()..).unwrap_or_default();
-                cards.push((at, card.to_vec()));
+                let summary = fields.get(size_of::<Position>()..).unwrap_or_default();
+                summaries.push((at, summary.to_vec()));
                 scan.advance()?;
             }
             Ok(())
@@ -209,14 +210,14 @@ impl<'a> Restoring<'a> {
             intact += usize::from(unless_damaged(read_table(table))?.is_some());
         }
         if intact < self.manifest.indexing.tables.len() {
-            for block in self.card_files_of_this_log()?.iter().flat_map(CardFile::blocks) {
-                cards.extend(
+            for block in self.signer_summary_files_of_this_log()?.iter().flat_map(SummaryFile::blocks) {
+                summaries.extend(
                     unless_damaged(block)?.into_iter().flatten().filter(|(at, _)| range.contains(at)),
                 );
             }
         }
-        cards.retain(|(at, card)| at + card.len() as u64 <= range.end);
-        Ok(cards)
+        summaries.retain(|(at, summary)| at + summary.len() as u64 <= range.end);
+        Ok(summaries)
     }
 
     /// The index tables, if they belong to this log. Files of another log, as from before a wipe, would have wrong
@@ -232,9 +233,10 @@ impl<'a> Restoring<'a> {
     }
 
     /// All the summary files if they belong to this log, and otherwise none.
-    fn card_files_of_this_log(&self) -> Result<Vec<CardFile>> {
+    fn signer_summary_files_of_this_log(&self) -> Result<Vec<SummaryFile>> {
         let Self { disk, manifest, .. } = *self;
-        let open = |number: &u64| SortedTable::open_cards(disk, *number, ReadContext::new(Health::silent()));
+        let open =
+            |number: &u64| SortedTable::open_summaries(disk, *number, ReadContext::new(Health::silent()));
         let files: Vec<_> =
             unless_damaged(manifest.indexing.tables.iter().map(open).try_collect())?.unwrap_or_default();
         let fingerprint = files.iter().fold(0u64, |sum, file| sum.wrapping_add(file.fingerprint));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::names::{Frame, Names};
 use crate::fact::NetworkId;
-use crate::platform::{Disk, File, SEAL, beside};
+use crate::platform::{Disk, FOLDER_STAMP, File, beside};
 use crate::store::error::{Result, StoreError};
 use crate::store::files::{self, CHECKSUM_BYTES};
 use crate::store::head::{ACKNOWLEDGEMENT, Head};
@@ -98,7 +98,7 @@ impl SecondHead {
     /// names end in the network's number.
     fn has_folder_been_used(&self) -> bool {
         let network = format!("-{:016x}", self.network.short());
-        let is_later = |name: &String| name == SEAL || name.ends_with(&network);
+        let is_later = |name: &String| name == FOLDER_STAMP || name.ends_with(&network);
         self.disk.list().map_or(true, |names| names.iter().any(is_later))
     }
 

@@ -40,7 +40,7 @@ impl View {
     pub(in crate::store) fn backfill_revoked_keys(&mut self) -> Result<()> {
         let mut marked = Vec::<[u8; SLOT_BYTES]>::new();
         for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
-            while let marks @ [_, ..] = &self.next_marks(&mut span)?[..] {
+            while let marks @ [_, ..] = &self.next_markers(&mut span)?[..] {
                 marked.extend(marks.iter().filter_map(|mark| marked_at(&mark.address).first_chunk()));
             }
         }

@@ -94,7 +94,7 @@ impl Store {
         let percent = if is_packed { ROOM_PERCENT_FOR_FORMAT_13 } else { ROOM_PERCENT_FOR_FORMAT_12 };
         let needs_bytes = view.log.bytes_before(view.end) / 100 * percent;
         let has_room = earlier.is_some() || self.has_room_for(needs_bytes);
-        if has_room && earlier.is_none() && self.has_remnants_to_keep(&view).unwrap_or(true) {
+        if has_room && earlier.is_none() && self.has_undecodable_to_keep(&view).unwrap_or(true) {
             tracing::warn!(
                 "the store's facts are not converted yet, since some may wait for lost enrollments"
             );

@@ -21,7 +21,7 @@ impl EarlierFormat {
         self.0.is_some()
     }
 
-    fn lacks_home(self) -> bool {
+    fn lacks_wal(self) -> bool {
         self.0.is_some_and(|format| format < FIRST_OF_TODAYS_LAYOUT)
     }
 }
@@ -58,7 +58,7 @@ impl Store {
     /// Comes before anything else is written, so that no earlier release opens the store from then on.
     pub(in crate::store) fn take_ownership(&self, manifest: &Manifest, format: EarlierFormat) {
         self.claim_format(manifest);
-        self.unshare_files(manifest, format.lacks_home());
+        self.unshare_files(manifest, format.lacks_wal());
     }
 
     /// Gives the manifest today's format, if it has an earlier one. A disk that takes nothing must not keep the device

@@ -16,7 +16,7 @@ const REVOCATIONS: &[usize] = &[1024, 512, 32, 16];
 const UNPLACED_REVOCATIONS: &[usize] = &[8];
 /// The quotas for unattached revocations. Any admin can make those up, and each such round also dials the peers whose
 /// beacons are alike.
-const ORPHANS: &[usize] = &[32, 16, 8, 4];
+const UNATTACHED: &[usize] = &[32, 16, 8, 4];
 const OWN_DECISIONS: &[usize] = &[32];
 /// The quota for others' enrollments and rosters. Every device that such news reaches has a round for it, and a large
 /// network has such news all day long.
@@ -39,7 +39,7 @@ pub struct Urgency {
     revocations: Rounds,
     /// Those whose subtree is not known, as when the store cannot be read.
     unplaced_revocations: Rounds,
-    orphans: Rounds,
+    unattached: Rounds,
     own_decisions: Rounds,
     others_decisions: Rounds,
     /// The keys whose revocations the store has not taken. Each is news once, or a disk that fails in every meeting
@@ -54,7 +54,7 @@ impl Urgency {
             own_key,
             revocations: Rounds::new(REVOCATIONS),
             unplaced_revocations: Rounds::new(UNPLACED_REVOCATIONS),
-            orphans: Rounds::new(ORPHANS),
+            unattached: Rounds::new(UNATTACHED),
             own_decisions: Rounds::new(OWN_DECISIONS),
             others_decisions: Rounds::new(OTHERS_DECISIONS),
             unstored: BTreeSet::new(),
@@ -63,8 +63,8 @@ impl Urgency {
     }
 
     pub fn note_revocations(&mut self, before: &Holdings, after: &Holdings, now: Duration) {
-        for place in after.orphans.iter().filter(|place| !before.orphans.contains(place)) {
-            self.orphans.ask(place.up_to(place.len() - 1), now);
+        for place in after.unattached.iter().filter(|place| !before.unattached.contains(place)) {
+            self.unattached.ask(place.up_to(place.len() - 1), now);
         }
         let unstored = after.unstored.iter().filter(|(key, _)| self.unstored.insert(*key));
         let mut news = unstored.map(|(_, subtree)| subtree.as_ref()).collect_vec();
@@ -103,7 +103,7 @@ impl Urgency {
         let all = [
             &self.revocations,
             &self.unplaced_revocations,
-            &self.orphans,
+            &self.unattached,
             &self.own_decisions,
             &self.others_decisions,
         ];
@@ -112,20 +112,21 @@ impl Urgency {
 
     /// The round that begins now, if any. It also serves for the pending rounds that are no more urgent.
     pub fn begin_round(&mut self, now: Duration) -> Option<Round> {
-        let is_for_orphan = self.orphans.begin(now);
-        let round = if is_for_orphan || self.revocations.begin(now) || self.unplaced_revocations.begin(now) {
-            self.revocations.cancel();
-            self.unplaced_revocations.cancel();
-            if std::mem::take(&mut self.owes_unstored) || is_for_orphan {
-                Round::UnstoredRevocation
+        let is_for_unattached = self.unattached.begin(now);
+        let round =
+            if is_for_unattached || self.revocations.begin(now) || self.unplaced_revocations.begin(now) {
+                self.revocations.cancel();
+                self.unplaced_revocations.cancel();
+                if std::mem::take(&mut self.owes_unstored) || is_for_unattached {
+                    Round::UnstoredRevocation
+                } else {
+                    Round::Revocation
+                }
+            } else if self.own_decisions.begin(now) {
+                Round::OwnDecision
             } else {
-                Round::Revocation
-            }
-        } else if self.own_decisions.begin(now) {
-            Round::OwnDecision
-        } else {
-            return self.others_decisions.begin(now).then_some(Round::OthersDecision);
-        };
+                return self.others_decisions.begin(now).then_some(Round::OthersDecision);
+            };
         self.own_decisions.cancel();
         self.others_decisions.cancel();
         Some(round)

@@ -170,8 +170,9 @@ fn hear_of_the_revocation_first(are_revoked_keys_equal: bool) {
     let revocation = [region.root.revoke(&region.leaver)];
     let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
 
-    let orphan = region.root.revoke(&region.root.enroll("unknown", Role::Subkey, "s"));
-    let successor = successor.holding(&Vec::from_iter((!are_revoked_keys_equal).then_some(orphan)));
+    let unattached_revocation = region.root.revoke(&region.root.enroll("unknown", Role::Subkey, "s"));
+    let successor =
+        successor.holding(&Vec::from_iter((!are_revoked_keys_equal).then_some(unattached_revocation)));
 
     // Neither has heard of the handover, and one holds that it is cut off itself.
     let outsider = region.phone(&region.root.enroll("outsider", Role::Device, "s")).holding(&revocation);

@@ -51,7 +51,7 @@ impl<'a> Old<'a> {
         let platform = Platform { disk, second_disk: Some(second), ..self.net.platform() };
         let mut settings = settings();
         // Each crash state is a copy of all the files.
-        (settings.caps.home_bytes, settings.caps.name_bytes) = (32 << 10, 16 << 10);
+        (settings.caps.wal_bytes, settings.caps.name_bytes) = (32 << 10, 16 << 10);
         Device::open(platform, self.net.teams[21][4].identity(), settings)
     }
 

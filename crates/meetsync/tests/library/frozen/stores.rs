@@ -73,7 +73,7 @@ fn tight() -> Settings {
 }
 
 /// Has several runs, a closed segment, facts that no run covers, a pending one, excess, a compaction, a second copy,
-/// and a home.
+/// and a write-ahead log.
 #[test]
 #[ignore = "writes the fixture of a new format, once"]
 fn freeze_a_store_of_this_format() {
@@ -100,8 +100,8 @@ pub fn freeze(name: &str, disk: &dyn Disk) {
     _ = std::fs::remove_dir_all(&folder);
     std::fs::create_dir(&folder).unwrap();
     for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
-        // Most of a home is zeros.
-        if is_home(&name) {
+        // Most of a write-ahead log is zeros.
+        if is_wal(&name) {
             let file = std::fs::File::create(folder.join(name + ".gz")).unwrap();
             GzEncoder::new(file, Default::default()).write_all(&bytes).unwrap();
         } else {
@@ -125,7 +125,7 @@ pub fn frozen(format: u32) -> Image {
     image_in(&format!("store-{format}"))
 }
 
-fn is_home(name: &str) -> bool {
+fn is_wal(name: &str) -> bool {
     name.starts_with("home-")
 }
 
@@ -172,7 +172,7 @@ fn the_second_copy_of_every_format_restores_a_wiped_store() {
     let copy = frozen_copy(STORE_FORMAT);
     Phone::with_copy(tamper::disk_with(frozen(STORE_FORMAT)), copy.clone(), &roots()[0], settings()).tidy();
     let [before, after] =
-        [frozen_copy(STORE_FORMAT), copy].map(|it| tamper::contents(&*tamper::without_home(&*it)));
+        [frozen_copy(STORE_FORMAT), copy].map(|it| tamper::contents(&*tamper::without_wal(&*it)));
     assert!(before.iter().all(|(name, bytes)| after[name].starts_with(bytes)), "it was taken for damaged");
 }
 
@@ -261,7 +261,7 @@ fn the_facts_of_every_format_are_found_by_their_kind() {
 }
 
 #[test]
-fn the_store_of_every_format_has_the_same_revoked_keys_and_orphans_as_with_a_new_index() {
+fn the_store_of_every_format_has_the_same_revoked_keys_and_unattached_revocations_as_with_a_new_index() {
     for format in FIRST_FORMAT..=STORE_FORMAT {
         let [migrated, rebuilt] = [false, true].map(|has_lost_index| {
             let disk = tamper::disk_with(frozen(format));
@@ -270,10 +270,10 @@ fn the_store_of_every_format_has_the_same_revoked_keys_and_orphans_as_with_a_new
             }
             let phone = Phone::on(disk, &roots()[0], settings());
             phone.tidy();
-            let orphans = phone.ledger().orphans_to_carry(usize::MAX).unwrap();
-            let mut orphans: Vec<_> = orphans.iter().map(|fact| fact.revoked_key()).collect();
-            orphans.sort();
-            (phone.trust().unwrap().view().revoked_digest(), orphans)
+            let unattached = phone.ledger().unattached_to_carry(usize::MAX).unwrap();
+            let mut unattached: Vec<_> = unattached.iter().map(|fact| fact.revoked_key()).collect();
+            unattached.sort();
+            (phone.trust().unwrap().view().revoked_digest(), unattached)
         });
         assert!(!migrated.1.is_empty() && migrated == rebuilt, "format {format}");
     }

@@ -183,7 +183,7 @@ fn a_crowd_shares_one_sync_of_the_log_and_one_of_the_head() {
 }
 
 #[test]
-fn a_crowd_of_carriers_shares_those_and_one_of_the_home() {
+fn a_crowd_of_carriers_shares_those_and_one_of_the_wal() {
     let depot = Depot::new();
     let facts = [&depot.team("a")[..1], &depot.revocations()].concat();
     assert_eq!(depot.crowd(&facts, Gate::Open), facts.len());
@@ -209,10 +209,10 @@ fn a_failed_commit_takes_along_those_that_were_built_on_it_but_no_revocation() {
 }
 
 #[test]
-fn a_revocation_does_not_wait_for_the_homes_draining() {
+fn a_revocation_does_not_wait_for_the_wals_draining() {
     let depot = Depot::new();
     let (revocations, device) = (depot.revocations(), depot.device.clone());
-    // So only the home has the first.
+    // So only the write-ahead log has the first.
     depot.set(Gate::FailsOnce);
     device.add_facts(&revocations[..1]).unwrap();
     let draining = depot.hold_up(|| thread::spawn(move || maintain(&device)));
@@ -298,7 +298,7 @@ fn provision_beside_a_full_disk_and_lose_the_log(provenance: Provenance) {
     assert!(is_revoked(&depot.without_log(disk.durable()), &depot.members[0]), "it has forgotten them");
 }
 
-/// Commits of every kind race with each other and with flushes, merges and the home's draining.
+/// Commits of every kind race with each other and with flushes, merges and the write-ahead log's draining.
 #[test]
 fn a_fault_under_load_loses_nothing_that_was_acknowledged() {
     let [root, ..] = roots();

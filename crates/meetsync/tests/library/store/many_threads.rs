@@ -112,7 +112,7 @@ enum Trouble {
 
 fn settings() -> Settings {
     let caps =
-        Caps { home_bytes: 128 << 10, name_bytes: 128 << 10, stored_filter_bytes: 32, ..Caps::default() };
+        Caps { wal_bytes: 128 << 10, name_bytes: 128 << 10, stored_filter_bytes: 32, ..Caps::default() };
     Settings {
         flush_after_facts: 25,
         verify_threads: 2,

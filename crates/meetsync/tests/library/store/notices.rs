@@ -104,8 +104,8 @@ fn a_notice_that_is_cut_off_is_not_exported_but_its_revocation_is_once_the_key_i
     let urgent = |keys| source.export_urgent(&UrgentChoice { keys, ..Default::default() }).unwrap().facts;
     assert_eq!(kinds(&source.export(0).unwrap().facts), [Kind::Enrollment, Kind::Revocation]);
     let revoked = urgent(Vec::new()).iter().filter_map(Fact::revoked_key).collect::<Vec<_>>();
-    let live_then_orphans = [&fixture.coordinator, &fixture.admin, &fixture.tablet].map(Member::key);
-    assert_eq!(revoked, live_then_orphans);
+    let live_then_unattached = [&fixture.coordinator, &fixture.admin, &fixture.tablet].map(Member::key);
+    assert_eq!(revoked, live_then_unattached);
     assert_eq!(urgent(vec![fixture.tablet.key()]), std::slice::from_ref(&fixture.revocation));
 
     source.add(&fixture.again);

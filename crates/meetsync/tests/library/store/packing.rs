@@ -16,9 +16,9 @@ use super::assert_holds;
 use crate::support::tamper::{self, copy_of};
 use crate::support::{Phone, settings};
 
-/// A card is the length of the fact before it, then the key, the id and the scope.
-const CARD_KEY: usize = 2;
-const CARD_FIXED_BYTES: usize = 67;
+/// A signer summary is the length of the fact before it, then the key, the id and the scope.
+const SUMMARY_KEY: usize = 2;
+const SUMMARY_FIXED_BYTES: usize = 67;
 
 /// What an enrollment may have beyond the usual.
 #[derive(Clone, Debug, Default)]
@@ -50,8 +50,8 @@ fn is_stored_whole(disk: &dyn Disk, fact: &Fact) -> bool {
     tamper::contents(disk)[&segment][offset..].starts_with(fact.bytes())
 }
 
-/// The segment with the card of an enrollment, and where that begins.
-fn card_of(disk: &dyn Disk, enrollment: &Fact) -> (String, usize) {
+/// The segment with the signer summary of an enrollment, and where that begins.
+fn summary_of(disk: &dyn Disk, enrollment: &Fact) -> (String, usize) {
     let (segment, offset) = tamper::locate(disk, enrollment);
     (segment, offset + enrollment.bytes().len())
 }
@@ -75,7 +75,7 @@ impl Fixture {
         let unknown = admin.enroll("unknown", Role::Device, "n");
         let mut facts = [&admin, &one, &other, &gone, &usual, &special].map(Member::enrollment).to_vec();
         let phone = Phone::caught_up(&root).holding(&facts[..2]).holding(&facts[2..4]);
-        // Records refer only to cards that the index has on disk.
+        // Records refer only to signer summaries that the index has on disk.
         phone.tidy();
         let phone = phone.holding(&facts[4..5]);
         phone.snapshot(&MemoryDisk::default()).unwrap();
@@ -98,7 +98,7 @@ impl Fixture {
 
     /// The facts whose records a repair cannot find after `spoil`. All others must be back in force with those.
     fn lost_to(&self, spoil: impl FnOnce(&dyn Disk)) -> Vec<Fact> {
-        let disk = tamper::without_home(&*self.phone.disk);
+        let disk = tamper::without_wal(&*self.phone.disk);
         spoil(&*disk);
         let phone = self.mended(disk);
         let lost = lacking(&phone, &self.facts);
@@ -151,16 +151,22 @@ fn a_flipped_bit_costs_nothing() {
 }
 
 #[test]
-fn a_spoilt_byte_costs_one_fact_unless_it_is_in_a_card() {
+fn a_spoilt_byte_costs_one_fact_unless_it_is_in_a_signer_summary() {
     let fixture = Fixture::new();
-    let is_in_card = |name: &String, offset: usize| {
-        let mut cards = fixture.facts[..4].iter().map(|fact| card_of(&*fixture.phone.disk, fact));
-        cards.any(|(segment, card)| segment == *name && (card..=card + CARD_FIXED_BYTES).contains(&offset))
+    let is_in_summary = |name: &String, offset: usize| {
+        let mut summaries = fixture.facts[..4].iter().map(|fact| summary_of(&*fixture.phone.disk, fact));
+        summaries.any(|(segment, summary)| {
+            segment == *name && (summary..=summary + SUMMARY_FIXED_BYTES).contains(&offset)
+        })
     };
     let mut losses = HashSet::new();
     for (name, offset) in places_in_log(&*fixture.phone.disk) {
         let lost = fixture.lost_to(|disk| tamper::spoil_byte(disk, &name, offset));
-        assert_eq!(lost.len(), usize::from(!is_in_card(&name, offset)), "{offset} of {name} cost {lost:?}");
+        assert_eq!(
+            lost.len(),
+            usize::from(!is_in_summary(&name, offset)),
+            "{offset} of {name} cost {lost:?}"
+        );
         losses.extend(lost.iter().map(Fact::id));
     }
     assert_eq!(losses.len(), fixture.facts.len());
@@ -170,10 +176,10 @@ fn a_spoilt_byte_costs_one_fact_unless_it_is_in_a_card() {
 fn a_roster_takes_each_member_from_whichever_copy_is_left() {
     let fixture = Fixture::new();
     for [first, second] in fixture.members.iter().map(Member::enrollment).array_combinations() {
-        for (without_fact, without_card) in [(&first, &second), (&second, &first)] {
+        for (without_fact, without_summary) in [(&first, &second), (&second, &first)] {
             let lost = fixture.lost_to(|disk| {
-                let (segment, card) = card_of(disk, without_card);
-                disk.open(&segment).unwrap().write_at(&[0; CARD_FIXED_BYTES], card as u64).unwrap();
+                let (segment, summary) = summary_of(disk, without_summary);
+                disk.open(&segment).unwrap().write_at(&[0; SUMMARY_FIXED_BYTES], summary as u64).unwrap();
                 let (segment, fact) = tamper::locate(disk, without_fact);
                 // In its key, where it still decodes.
                 tamper::spoil_byte(disk, &segment, fact + 90);
@@ -188,9 +194,9 @@ fn a_roster_takes_each_member_from_whichever_copy_is_left() {
 fn only_all_three_copies_take_along_what_rests_on_them_and_nothing_else() {
     let fixture = Fixture::new();
     let spoil_both = |disk: &dyn Disk| {
-        let (segment, card) = card_of(disk, &fixture.members[1].enrollment());
-        tamper::flip_bit(disk, &segment, card - 1);
-        tamper::flip_bit(disk, &segment, card + CARD_KEY);
+        let (segment, summary) = summary_of(disk, &fixture.members[1].enrollment());
+        tamper::flip_bit(disk, &segment, summary - 1);
+        tamper::flip_bit(disk, &segment, summary + SUMMARY_KEY);
     };
     assert_eq!(fixture.lost_to(spoil_both), fixture.facts[1..2]);
     let lost = fixture.lost_to(|disk| {
@@ -204,8 +210,8 @@ fn only_all_three_copies_take_along_what_rests_on_them_and_nothing_else() {
 #[test]
 fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
     let Fixture { members: [admin, one, other], facts, phone, .. } = Fixture::new();
-    let (segment, card) = card_of(&*phone.disk, &one.enrollment());
-    tamper::spoil_byte(&*phone.disk, &segment, card - 1);
+    let (segment, summary) = summary_of(&*phone.disk, &one.enrollment());
+    tamper::spoil_byte(&*phone.disk, &segment, summary - 1);
     phone.audit(&mut |_, _| {}).unwrap_err();
     phone.tidy();
     let phone = phone.holding(&facts);
@@ -214,16 +220,16 @@ fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
     let later = [admin.roster("n", 3, &[&one, &other])];
     let phone = phone.holding(&later);
 
-    tamper::flip_bit(&*phone.disk, &segment, card + CARD_KEY);
+    tamper::flip_bit(&*phone.disk, &segment, summary + SUMMARY_KEY);
     phone.audit(&mut |_, _| {}).unwrap_err();
-    // Or the spare card would make up for it.
+    // Or the spare signer summary would make up for it.
     tamper::remove_index(&*phone.disk);
     phone.tidy();
     assert_eq!(phone.fact(&later[0].id()).unwrap().as_ref(), Some(&later[0]));
 }
 
 #[test]
-fn a_segment_from_another_history_hides_no_card_and_a_bad_sector_in_it_ends_the_repair() {
+fn a_segment_from_another_history_hides_no_signer_summary_and_a_bad_sector_in_it_ends_the_repair() {
     let fixture = Fixture::new();
     let astray = Phone::caught_up(&fixture.root).holding(&fixture.facts[..1]);
     astray.snapshot(&MemoryDisk::default()).unwrap();
@@ -281,7 +287,7 @@ enum Step {
     /// Of one copy of a member's enrollment, which leaves a gap in the log.
     Repair {
         member: usize,
-        of_card: bool,
+        of_summary: bool,
     },
 }
 
@@ -306,7 +312,7 @@ fn step() -> impl Strategy<Value = Step> {
         ),
         4 => any::<(usize, bool)>().prop_map(|(target, by_sponsor)| Step::Revoke { target, by_sponsor }),
         1 => Just(Step::NewSegment),
-        1 => any::<(usize, bool)>().prop_map(|(member, of_card)| Step::Repair { member, of_card }),
+        1 => any::<(usize, bool)>().prop_map(|(member, of_summary)| Step::Repair { member, of_summary }),
     ]
 }
 
@@ -314,7 +320,7 @@ struct Story {
     phone: Phone,
     /// Each with its sponsor.
     members: Vec<(Member, Member)>,
-    /// Enough devices for the longest roster, whose cards lie far apart.
+    /// Enough devices for the longest roster, whose signer summaries lie far apart.
     crowd: Vec<Key>,
     facts: Vec<Fact>,
     repaired: HashSet<FactId>,
@@ -364,7 +370,7 @@ impl Story {
                 if by_sponsor { sponsor.revoke(&target) } else { target.revoke(&target) }
             }
             Step::NewSegment => return self.phone.snapshot(&MemoryDisk::default()).unwrap(),
-            Step::Repair { member, of_card } => return self.repair(member, of_card),
+            Step::Repair { member, of_summary } => return self.repair(member, of_summary),
         };
         self.add(fact);
     }
@@ -378,13 +384,17 @@ impl Story {
         }
     }
 
-    fn repair(&mut self, member: usize, of_card: bool) {
+    fn repair(&mut self, member: usize, of_summary: bool) {
         let enrollment = self.member(member, |role| role != Role::Subkey).0.enrollment();
         if !self.repaired.insert(enrollment.id()) {
             return;
         }
-        let (segment, card) = card_of(&*self.phone.disk, &enrollment);
-        tamper::spoil_byte(&*self.phone.disk, &segment, if of_card { card + CARD_KEY } else { card - 1 });
+        let (segment, summary) = summary_of(&*self.phone.disk, &enrollment);
+        tamper::spoil_byte(
+            &*self.phone.disk,
+            &segment,
+            if of_summary { summary + SUMMARY_KEY } else { summary - 1 },
+        );
         self.phone.audit(&mut |_, _| {}).unwrap_err();
         self.phone.tidy();
         // It has a second record if its `via` was once lost.

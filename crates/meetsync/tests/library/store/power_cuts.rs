@@ -22,14 +22,14 @@ impl Story {
         Self { root, stolen, newcomer }
     }
 
-    /// One that goes through the home, and one that goes to the log first.
+    /// One that goes through the write-ahead log, and one that goes to the log first.
     fn commits(&self) -> [Vec<Fact>; 2] {
         let revocation = self.root.revoke(&self.stolen);
         [vec![revocation.clone()], vec![self.newcomer.enrollment(), revocation]]
     }
 
     fn settings() -> Settings {
-        let caps = Caps { home_bytes: 8 << 10, name_bytes: 8 << 10, ..Caps::default() };
+        let caps = Caps { wal_bytes: 8 << 10, name_bytes: 8 << 10, ..Caps::default() };
         Settings { verify_threads: 1, disk_reserve_bytes: 1024, caps, ..settings() }
     }
 
@@ -125,7 +125,7 @@ fn either_folder_alone_then_has_the_revocation() {
 }
 
 #[test]
-fn either_seal_alone_then_shows_a_backup_that_is_written_over_its_folder() {
+fn either_stamp_alone_then_shows_a_backup_that_is_written_over_its_folder() {
     let story = Story::new();
     for folder in 0..2 {
         story.after_each_cut(|cut| {
@@ -135,7 +135,7 @@ fn either_seal_alone_then_shows_a_backup_that_is_written_over_its_folder() {
             assert!(
                 !cut.is_acknowledged
                     || !(is_confirmed(&device)
-                        || device.ledger().seals().knows_own_chain(device.ledger().store()))
+                        || device.ledger().stamps().knows_own_chain(device.ledger().store()))
             );
         });
     }

@@ -16,7 +16,7 @@ use crate::support::{Phone, settings};
 const RESERVE: u64 = 1 << 20;
 const LEFT_FREE: u64 = RESERVE + RESERVE / 4;
 /// Its log is not rewritten, which would also end the link.
-const FORMAT_WITHOUT_A_HOME: u32 = 14;
+const FORMAT_WITHOUT_A_WAL: u32 = 14;
 
 /// A real folder that always has so many bytes free.
 struct WithFree(Folder, u64);
@@ -76,11 +76,11 @@ fn a_snapshot_beside_the_store_is_refused_unless_it_leaves_room_for_facts() {
 }
 
 #[test]
-fn an_upgrade_copies_a_linked_file_only_if_that_leaves_room_for_the_home() {
+fn an_upgrade_copies_a_linked_file_only_if_that_leaves_room_for_the_wal() {
     for (free, names) in [(2 * RESERVE, 2), (4 * RESERVE, 1)] {
         let top = tempfile::tempdir().unwrap();
         let (store, link, image) =
-            (top.path().join("store"), top.path().join("link"), frozen(FORMAT_WITHOUT_A_HOME));
+            (top.path().join("store"), top.path().join("link"), frozen(FORMAT_WITHOUT_A_WAL));
         fs::create_dir(&store).unwrap();
         image.iter().for_each(|(name, bytes)| fs::write(store.join(name), bytes).unwrap());
         let closed = image.keys().filter(|name| name.starts_with("facts-")).min().unwrap();

@@ -93,7 +93,7 @@ fn a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_
     let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
     tamper::spoil_byte(&*hit, &segment, offset + 150);
     for store in [hit, empty(), tamper::disk_with(fixture.store_before.clone())] {
-        let unguarded = Phone::on(tamper::without_home(&*store), &fixture.owner, settings());
+        let unguarded = Phone::on(tamper::without_wal(&*store), &fixture.owner, settings());
         assert!(fixture.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
         let phone = fixture.open(store, tamper::disk_with(fixture.copy.clone()));
         assert!(!fixture.thief_gets_back_in(&phone));
@@ -240,7 +240,7 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
     (devices, facts)
 }
 
-/// The files of the copy itself. The home, the acknowledgement and the marker of the gap lie beside them, and never change their sizes.
+/// The files of the copy itself. The write-ahead log, the acknowledgement and the marker of the gap lie beside them, and never change their sizes.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
     tamper::contents(disk)
         .into_iter()
@@ -302,7 +302,7 @@ fn maintenance_keeps_what_arrives_while_it_fills_the_copy() {
     }
     assert!(survive_a_wipe(&*copy, &real));
     phone.tidy();
-    assert!(survive_a_wipe(&*tamper::without_home(&*copy), &real));
+    assert!(survive_a_wipe(&*tamper::without_wal(&*copy), &real));
 }
 
 #[test]
@@ -368,7 +368,7 @@ fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hou
         let phone = Phone::with_copy(tamper::copy_of(&*phone.disk), copy.clone(), &root, settings());
         maintain_if_asked(&phone);
         tamper::flip_bit(&*copy, &name, offset);
-        harmful += usize::from(!survive_a_wipe(&*tamper::without_home(&*copy), &devices));
+        harmful += usize::from(!survive_a_wipe(&*tamper::without_wal(&*copy), &devices));
         let damaged = tamper::contents(&*copy);
 
         phone.wait(if restarts { Duration::ZERO } else { HOUR });
@@ -376,7 +376,7 @@ fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hou
         maintain_if_asked(&phone);
         assert!(tamper::contents(&*copy) != damaged, "the bit at {offset} went unseen");
         assert!(
-            survive_a_wipe(&*tamper::without_home(&*copy), &devices),
+            survive_a_wipe(&*tamper::without_wal(&*copy), &devices),
             "the bit at {offset} was not mended"
         );
         assert!(phone.status().unwrap().caught_up);
@@ -421,7 +421,7 @@ fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
     // A start does not read the oldest, and the mending comes to it last.
     let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
     tamper::flip_bit(&*copy, &name, oldest);
-    let survive_a_wipe = |copy: &dyn Disk, devices| survive_a_wipe(&*tamper::without_home(copy), devices);
+    let survive_a_wipe = |copy: &dyn Disk, devices| survive_a_wipe(&*tamper::without_wal(copy), devices);
     assert!(!survive_a_wipe(&*copy, &devices));
     let copy = FaultyDisk::holding(tamper::contents(&*copy)).recording_crashes();
     maintain_if_asked(&open(tamper::copy_of(&*phone.disk), Arc::new(copy.clone())));
@@ -527,7 +527,7 @@ fn maintenance_rests_while_the_copy_cannot_be_written() {
     copy.fail_writes_after(0, std::io::ErrorKind::StorageFull);
     let phone = phone.restart();
     assert!((0..100).any(|_| phone.maintain().is_err()), "the copy does not fail");
-    // The first new fact since the start makes the list of orphans due.
+    // The first new fact since the start makes the list of unattached revocations due.
     let phone = phone.holding(&facts[1..]);
     let calls = (0..100).take_while(|_| phone.needs_maintenance()).map(|_| phone.maintain()).collect_vec();
     assert!(calls.len() < 100, "it spins");
@@ -584,9 +584,8 @@ fn one_short_run_mends_damage_in_any_piece_of_the_copy() {
         let damaged = tamper::contents(&*copy).remove(name).unwrap();
         run(&Phone::with_copy(store.clone(), copy.clone(), &fixture.owner, in_pieces.clone()));
         assert!(!tamper::contents(&*copy)[name].starts_with(&damaged), "run {number} missed byte {at}");
-        let revoked = |store| {
-            fixture.open(store, tamper::without_home(&*copy)).trust().unwrap().view().revoked_digest()
-        };
+        let revoked =
+            |store| fixture.open(store, tamper::without_wal(&*copy)).trust().unwrap().view().revoked_digest();
         assert_eq!(revoked(empty()), revoked(store));
     }
 }

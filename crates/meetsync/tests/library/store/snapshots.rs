@@ -208,11 +208,13 @@ fn a_snapshot_does_not_count_with_no_signature_or_with_that_of_other_facts() {
 }
 
 #[test]
-fn nor_with_that_of_the_same_facts_and_an_orphan_however_that_came() {
+fn nor_with_that_of_the_same_facts_and_an_unattached_revocation_however_that_came() {
     let (root, facts) = history(2);
     let absent = root.enroll("absent", Role::Admin, "n");
-    let orphan = root.revoke(&root.enroll("unknown", Role::Device, "n"));
-    for form in [absent.notice(&orphan), root.notice(&orphan), orphan] {
+    let unattached_revocation = root.revoke(&root.enroll("unknown", Role::Device, "n"));
+    for form in
+        [absent.notice(&unattached_revocation), root.notice(&unattached_revocation), unattached_revocation]
+    {
         let source = fill(Phone::caught_up(&root), &facts);
         let part = snapshot_of(&source);
         source.add(&[form]);
@@ -224,14 +226,14 @@ fn nor_with_that_of_the_same_facts_and_an_orphan_however_that_came() {
 }
 
 #[test]
-fn a_provisioned_devices_home_is_no_larger_than_anothers() {
+fn a_provisioned_devices_wal_is_no_larger_than_anothers() {
     let (root, facts) = history(2);
     let snapshot = snapshot_of(&fill(Phone::caught_up(&root), &facts));
-    let home_bytes = |disk: Arc<dyn Disk>| {
+    let wal_bytes = |disk: Arc<dyn Disk>| {
         Phone::with_copy(disk.clone(), Arc::new(MemoryDisk::default()), &root, settings()).tidy();
         let files = tamper::contents(&*disk).into_iter();
         files.filter(|(name, _)| name.starts_with("home-")).map(|(_, bytes)| bytes.len()).max().unwrap()
     };
     let provisioned = provisioned(&snapshot, Provenance::Outside, &root).unwrap().disk;
-    assert_eq!(home_bytes(provisioned), home_bytes(Arc::new(MemoryDisk::default())));
+    assert_eq!(wal_bytes(provisioned), wal_bytes(Arc::new(MemoryDisk::default())));
 }

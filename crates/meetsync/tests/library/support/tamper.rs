@@ -38,7 +38,7 @@ pub fn spoil_byte(disk: &dyn Disk, name: &str, offset: usize) {
     file.write_at(&[byte[0] ^ 3u8.rotate_left(offset as u32)], offset as u64).unwrap();
 }
 
-/// With its card files.
+/// With its signer summary files.
 pub fn remove_index(disk: &dyn Disk) {
     for name in
         disk.list().unwrap().iter().filter(|name| name.starts_with("index-") || name.starts_with("cards-"))
@@ -56,7 +56,7 @@ pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
     contents(disk).into_iter().filter(|(name, _)| name.starts_with("facts-")).find_map(find).unwrap()
 }
 
-/// Puts other bytes in the place of a fact that is stored whole and has no card, under a good checksum, as an
+/// Puts other bytes in the place of a fact that is stored whole and has no signer summary, under a good checksum, as an
 /// attacker who knows the format would.
 pub fn substitute(disk: &dyn Disk, fact: &Fact, other: &[u8]) {
     // The flags, the nonce, the fact's checksum, the form and the length.
@@ -84,7 +84,7 @@ pub fn forged(fact: &Fact) -> Vec<u8> {
     bytes
 }
 
-/// A copy with no trace of a home, which would give back the latest revocations whatever became of the other files.
-pub fn without_home(disk: &dyn Disk) -> Arc<dyn Disk> {
+/// A copy with no trace of a write-ahead log, which would give back the latest revocations whatever became of the other files.
+pub fn without_wal(disk: &dyn Disk) -> Arc<dyn Disk> {
     disk_with(contents(disk).into_iter().filter(|(name, _)| !name.starts_with("home-")).collect())
 }

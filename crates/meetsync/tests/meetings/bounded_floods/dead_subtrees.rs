@@ -7,7 +7,7 @@ use meetsync_testkit::network::{count_held, give, held, is_revoked};
 use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
-use crate::junk::{ORPHAN_BYTES, SHAPES, count_apart, enrollments, revocations};
+use crate::junk::{SHAPES, UNATTACHED_BYTES, count_apart, enrollments, revocations};
 
 /// A dead flood once spread if it was in enough pieces, or in small enough ones.
 #[test]
@@ -23,18 +23,18 @@ fn no_piece_of_a_revoked_keys_flood_travels_whoever_has_the_revocation() {
             give(&holder, &junk);
             give(if holder_knows { &holder } else { &other }, &[net.depose(0)]);
             let [dialer, listener] = order([&holder, &other]);
-            // Only one shape has revocations. So many cross as orphans, and get their own airtime but no more.
-            let orphans = count_apart(&holder, &junk)[1].min(512);
-            let their_bytes = ORPHAN_BYTES * orphans as u32;
+            // Only one shape has revocations. So many cross as unattached revocations, and get their own airtime but no more.
+            let unattached = count_apart(&holder, &junk)[1].min(512);
+            let their_bytes = UNATTACHED_BYTES * unattached as u32;
             let meeting =
                 net.meet(dialer, listener, 1.0 + (Speed::STANDARD.byte * their_bytes).as_secs_f64());
             meeting.assert_both(Outcome::Complete);
             assert!(meeting.bytes < 8000 + u64::from(their_bytes), "{} bytes", meeting.bytes);
-            assert_eq!(count_apart(&other, &junk), [0, orphans]);
+            assert_eq!(count_apart(&other, &junk), [0, unattached]);
 
             let new = net.new_device(&net.teams[5][1]);
             net.meet(&new, &holder, 10.0).assert_both(Outcome::Complete);
-            assert!(is_revoked(&new, thief) && count_apart(&new, &junk) == [0, orphans]);
+            assert!(is_revoked(&new, thief) && count_apart(&new, &junk) == [0, unattached]);
         });
     }
 }
@@ -105,18 +105,21 @@ fn evidence_brings_the_revocation_that_cuts_off_what_it_names() {
 fn a_peer_that_trusts_a_key_revoked_here_is_told_before_anything_is_agreed_on_it() {
     both_ways(|order| {
         let net = Network::new();
-        let orphan = net.enroll(&net.teams[0][0], Role::Device);
-        let history = [orphan.enrollment(), net.depose(0)];
+        let unattached_revocation = net.enroll(&net.teams[0][0], Role::Device);
+        let history = [unattached_revocation.enrollment(), net.depose(0)];
         let (knows, trusts) = net.pair(&history);
-        give(&knows, &[net.revoke(&orphan, &orphan)]);
-        give(&trusts, &[net.enroll_again(&net.teams[1][0], &orphan, Role::Device).enrollment()]);
+        give(&knows, &[net.revoke(&unattached_revocation, &unattached_revocation)]);
+        give(
+            &trusts,
+            &[net.enroll_again(&net.teams[1][0], &unattached_revocation, Role::Device).enrollment()],
+        );
         let [dialer, listener] = order([&knows, &trusts]);
         let meeting = net.meet_until(dialer, listener, 2.0, || {
-            assert!(!matches!(trusts.is_trusted(&orphan.key()), Ok(true)));
+            assert!(!matches!(trusts.is_trusted(&unattached_revocation.key()), Ok(true)));
             false
         });
         meeting.assert_both(Outcome::Complete);
-        assert!(is_revoked(&trusts, &orphan));
+        assert!(is_revoked(&trusts, &unattached_revocation));
     });
 }
 

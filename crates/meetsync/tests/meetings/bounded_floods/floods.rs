@@ -11,12 +11,12 @@ use meetsync_testkit::{Member, Network};
 use proptest::prelude::*;
 
 use crate::junk::{
-    ORPHAN_BYTES, SHAPES, Shape, count_apart, enrollments, huge_rosters, revocations, rosters, sybils,
+    SHAPES, Shape, UNATTACHED_BYTES, count_apart, enrollments, huge_rosters, revocations, rosters, sybils,
 };
 
 const JUNK: usize = 6000;
 /// How many revocations by one signer a device takes without their keys' enrollments.
-const ORPHANS: usize = 256;
+const UNATTACHED: usize = 256;
 
 /// The whole life of a flood by team 0's admin: it is passed by, then drained, then left behind.
 fn life_of_a_flood(shape: Shape) {
@@ -64,18 +64,18 @@ fn life_of_a_flood(shape: Shape) {
 
         let ([taken, revoked], all_revoked) = (count_apart(&other, &junk), count_apart(&holder, &junk)[1]);
         give(&other, &[net.revoke(&net.coordinators[0], flooder)]);
-        // A flood's revocations cross once, as orphans. They get their own airtime, after the honest facts.
-        for orphans in [ORPHANS.min(all_revoked - revoked), 0] {
+        // A flood's revocations cross once, as unattached revocations. They get their own airtime, after the honest facts.
+        for unattached in [UNATTACHED.min(all_revoked - revoked), 0] {
             let honest = net.filler_in(1..TEAMS, 100);
             give(&holder, &honest);
-            let seconds = 1.0 + (Speed::STANDARD.byte * ORPHAN_BYTES * orphans as u32).as_secs_f64();
+            let seconds = 1.0 + (Speed::STANDARD.byte * UNATTACHED_BYTES * unattached as u32).as_secs_f64();
             let meeting =
                 net.meet_until(dialer, listener, seconds, || count_held(&other, &honest) == honest.len());
             meeting.assert_both(Outcome::Complete).assert_reached_within(20.0);
         }
         let [taken_now, revoked_now] = count_apart(&other, &junk);
         assert!(
-            taken_now == taken && revoked_now <= all_revoked.min(revoked + ORPHANS),
+            taken_now == taken && revoked_now <= all_revoked.min(revoked + UNATTACHED),
             "{taken_now}, {revoked_now}"
         );
         assert_eq!(other.roster(&flooder.scope).unwrap(), None);
@@ -195,7 +195,7 @@ fn a_revoked_flooders_revocation_of_a_key_with_a_live_sponsor_still_crosses() {
         let [dialer, listener] = order([&holder, &other]);
         net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
         assert!(is_revoked(&other, &shared));
-        assert_eq!(count_apart(&other, &junk), [0, ORPHANS]);
+        assert_eq!(count_apart(&other, &junk), [0, UNATTACHED]);
     });
 }
 

@@ -177,7 +177,7 @@ fn a_revocation_that_comes_before_its_enrollment_reaches_the_team_at_once() {
 }
 
 #[test]
-fn a_thiefs_orphans_get_few_rounds() {
+fn a_thiefs_unattached_revocations_get_few_rounds() {
     let net = Network::new();
     let (mut team, thief) = (Team::new(&net), &net.teams[20][0]);
     for _ in 0..100 {

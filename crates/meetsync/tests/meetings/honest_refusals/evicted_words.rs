@@ -1,4 +1,4 @@
-//! An agreement that has become a team word gives no answer that it would not give among the usual ones.
+//! An agreement that has become a team agreement gives no answer that it would not give among the usual ones.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -54,18 +54,21 @@ fn a_peer_found_to_be_revoked_midway_gets_no_more() {
 
 #[test]
 fn a_cut_off_peer_gets_the_revocation_that_decides_it_and_may_hand_over_its_own() {
-    for orphan_carries in [false, true] {
+    for unattached_carries in [false, true] {
         both_ways(|order| {
             let net = Network::new();
-            let (honest, orphan) = net.pair(&[]);
+            let (honest, unattached_revocation) = net.pair(&[]);
             let (news, junk) = (net.filler(50), net.filler(50));
             give(&honest, &news);
-            give(&orphan, &junk);
-            give(if orphan_carries { &orphan } else { &honest }, &[net.depose(21)]);
-            let [dialer, listener] = order([&honest, &orphan]);
+            give(&unattached_revocation, &junk);
+            give(if unattached_carries { &unattached_revocation } else { &honest }, &[net.depose(21)]);
+            let [dialer, listener] = order([&honest, &unattached_revocation]);
             net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
-            assert!(is_revoked(&honest, &net.teams[21][0]) && is_revoked(&orphan, &net.teams[21][0]));
-            assert_eq!((count_held(&orphan, &news), count_held(&honest, &junk)), (0, 0));
+            assert!(
+                is_revoked(&honest, &net.teams[21][0])
+                    && is_revoked(&unattached_revocation, &net.teams[21][0])
+            );
+            assert_eq!((count_held(&unattached_revocation, &news), count_held(&honest, &junk)), (0, 0));
             assert!(is_stale(&honest));
         });
     }

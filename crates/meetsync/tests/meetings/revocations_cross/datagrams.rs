@@ -488,7 +488,7 @@ fn the_pieces_of_hundreds_of_revocations_are_joined() {
 }
 
 #[test]
-fn after_a_restart_orphans_cost_the_latest_revocations_no_repeats() {
+fn after_a_restart_unattached_revocations_cost_the_latest_revocations_no_repeats() {
     let net = Network::new();
     let (sender, hearer) = net.pair(&[]);
     let (admin, teams) = (&net.teams[20][0], &net.teams[10..18]);
@@ -566,7 +566,7 @@ fn and_sends_that_of_the_fallen_sponsor() {
 }
 
 #[test]
-fn nor_does_a_fallen_team_hold_up_anothers_orphan() {
+fn nor_does_a_fallen_team_hold_up_anothers_unattached_revocation() {
     let net = Network::new();
     let (coordinator, neighbour) = (&net.coordinators[0], &net.teams[net.coordinators.len()][0]);
     let team = (0..20).map(|_| net.enroll(&net.teams[0][0], Role::Device)).collect_vec();

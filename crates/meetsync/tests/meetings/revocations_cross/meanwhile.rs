@@ -302,15 +302,15 @@ fn assert_subkeys_overtake(honest: usize, junk: usize) {
 
 #[test]
 fn revocations_overtake_a_backlog_although_their_carrier_lacks_the_enrollments() {
-    assert_orphans_overtake(5);
+    assert_unattached_overtake(5);
 }
 
 #[test]
-fn so_do_more_orphans_than_are_named() {
-    assert_orphans_overtake(40);
+fn so_do_more_unattached_revocations_than_are_named() {
+    assert_unattached_overtake(40);
 }
 
-fn assert_orphans_overtake(count: usize) {
+fn assert_unattached_overtake(count: usize) {
     let net = Network::new();
     let (enrollments, revocations) = lost_devices(&net, 2, 4000);
     let (gate, driver) = net.pair(&[]);

@@ -104,7 +104,7 @@ fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_nam
             let stolen = [(); 2].map(|()| net.enroll(sponsor, Role::Subkey));
             let depot = net.device(&net.root, &stolen.each_ref().map(Member::enrollment));
             let small =
-                Settings { caps: Caps { orphans_per_offer: 96, ..settings().caps }, ..keeping(&["r0"]) };
+                Settings { caps: Caps { unattached_per_offer: 96, ..settings().caps }, ..keeping(&["r0"]) };
             let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
             reconcile([&phone, &depot]);
             let import =
@@ -122,12 +122,12 @@ fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_nam
     });
 }
 
-/// Whether a phone that holds so many revocations by each device of another region takes the orphan of a tablet there.
-fn takes_orphan_beside(each: usize, revoker: fn(&Network) -> &Member) -> bool {
+/// Whether a phone that holds so many revocations by each device of another region takes the unattached revocation of a tablet there.
+fn takes_unattached_beside(each: usize, revoker: fn(&Network) -> &Member) -> bool {
     let net = Network::new();
     let depot = net.device(&net.root, &[]);
     // A region has room for 128.
-    let small = Settings { caps: Caps { orphans_in_network: 512, ..settings().caps }, ..keeping(&["r0"]) };
+    let small = Settings { caps: Caps { unattached_in_network: 512, ..settings().caps }, ..keeping(&["r0"]) };
     let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
     reconcile([&phone, &depot]);
     for device in net.teams[4..].iter().step_by(3).flat_map(|team| &team[1..]) {
@@ -140,18 +140,18 @@ fn takes_orphan_beside(each: usize, revoker: fn(&Network) -> &Member) -> bool {
 }
 
 #[test]
-fn revoked_subkeys_of_another_region_leave_room_for_its_orphans() {
-    assert!(takes_orphan_beside(5, |net| &net.teams[1][0]));
-    assert!(takes_orphan_beside(5, |net| &net.coordinators[1]));
+fn revoked_subkeys_of_another_region_leave_room_for_its_unattached_revocations() {
+    assert!(takes_unattached_beside(5, |net| &net.teams[1][0]));
+    assert!(takes_unattached_beside(5, |net| &net.coordinators[1]));
 }
 
 #[test]
 fn so_do_twice_as_many() {
-    assert!(takes_orphan_beside(10, |net| &net.teams[1][0]));
+    assert!(takes_unattached_beside(10, |net| &net.teams[1][0]));
 }
 
 /// Whether a phone that holds so many revocations by an admin of another region takes one more once that admin has fallen.
-fn takes_orphan_after(earlier: usize) -> bool {
+fn takes_unattached_after(earlier: usize) -> bool {
     let net = Network::new();
     let (admin, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
     let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
@@ -164,12 +164,12 @@ fn takes_orphan_after(earlier: usize) -> bool {
 
 #[test]
 fn an_admins_revoked_subkeys_leave_room_for_its_revocation_of_a_device() {
-    assert!(takes_orphan_after(260));
+    assert!(takes_unattached_after(260));
 }
 
 #[test]
 fn control_fewer_than_a_signers_share_do() {
-    assert!(takes_orphan_after(250));
+    assert!(takes_unattached_after(250));
 }
 
 #[test]
@@ -189,7 +189,8 @@ fn a_stolen_coordinator_fills_only_half_of_her_regions_room() {
     let net = Network::new();
     let (thief, admin) = (&net.coordinators[1], &net.teams[1][0]);
     // A region has room for 1,024.
-    let small = Settings { caps: Caps { orphans_in_network: 4096, ..settings().caps }, ..keeping(&["r0"]) };
+    let small =
+        Settings { caps: Caps { unattached_in_network: 4096, ..settings().caps }, ..keeping(&["r0"]) };
     let carrier = net.device(&net.root, &[]);
     let peer = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
     reconcile([&peer, &carrier]);
@@ -202,7 +203,7 @@ fn a_stolen_coordinator_fills_only_half_of_her_regions_room() {
 }
 
 #[test]
-fn revoked_subkeys_of_a_third_region_leave_room_for_an_orphan_whose_signer_is_unknown() {
+fn revoked_subkeys_of_a_third_region_leave_room_for_an_unattached_revocation_whose_signer_is_unknown() {
     let net = Network::new();
     let depot = net.device(&net.root, &[]);
     let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
@@ -219,7 +220,7 @@ fn revoked_subkeys_of_a_third_region_leave_room_for_an_orphan_whose_signer_is_un
 fn a_signer_that_falls_and_is_enrolled_again_and_again_gets_only_two_rooms() {
     let net = Network::new();
     let (thief, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
-    let small = Settings { caps: Caps { orphans_per_signer: 8, ..settings().caps }, ..keeping(&["r0"]) };
+    let small = Settings { caps: Caps { unattached_per_signer: 8, ..settings().caps }, ..keeping(&["r0"]) };
     let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
     let (signer, mut junk) = (net.enroll(thief, Role::Device), Vec::new());
     for role in [Role::Device, Role::Device, Role::Admin].repeat(10) {

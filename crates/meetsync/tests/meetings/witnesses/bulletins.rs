@@ -267,7 +267,7 @@ fn a_coordinator_that_keeps_one_team_lists_the_thieves_of_all_and_calls_no_other
 }
 
 /// The root holds no live enrollment of the revoked keys: one is cut off there, and so many more are `unknown`.
-fn assert_orphans_are_listed(unknown: usize) {
+fn assert_unattached_are_listed(unknown: usize) {
     let net = Network::new();
     let admin = &net.teams[0][0];
     let mut stolen = Vec::from_iter((0..unknown).map(|_| net.enroll(admin, Role::Device)));
@@ -285,12 +285,12 @@ fn assert_orphans_are_listed(unknown: usize) {
 
 #[test]
 fn a_bulletin_lists_a_revoked_key_whose_live_enrollment_only_others_hold() {
-    assert_orphans_are_listed(1);
+    assert_unattached_are_listed(1);
 }
 
 #[test]
-fn also_among_more_orphans_than_it_lists() {
-    assert_orphans_are_listed(300);
+fn also_among_more_unattached_revocations_than_it_lists() {
+    assert_unattached_are_listed(300);
 }
 
 #[test]

@@ -149,7 +149,7 @@ fn its_briefing_brings_the_revocation_of_a_device_whose_sponsor_has_fallen() {
 }
 
 #[test]
-fn it_is_not_briefed_while_orphans_lack_room_because_their_signers_have_not_crossed() {
+fn it_is_not_briefed_while_unattached_revocations_lack_room_because_their_signers_have_not_crossed() {
     both_ways(|order| {
         let net = Network::new();
         let (team, fallen) = (&net.teams[OWN], net.admin(&net.root, "r1"));
@@ -165,7 +165,7 @@ fn it_is_not_briefed_while_orphans_lack_room_because_their_signers_have_not_cros
         }
         let sponsor = net.device(&team[0], &facts);
         give(&sponsor, &[net.revoke(&net.root, &fallen)]);
-        let small = Settings { caps: Caps { orphans_of_strangers: 4, ..settings().caps }, ..settings() };
+        let small = Settings { caps: Caps { unattached_of_strangers: 4, ..settings().caps }, ..settings() };
         let platform = net.platform();
         let mut new = Device::join(platform.clone(), team[2].identity(), small.clone()).unwrap();
         // Only a briefing outlasts a restart.
@@ -194,7 +194,7 @@ fn is_briefed_within(meetings: usize, net: &Network, pair: [&Device; 2]) -> bool
 }
 
 /// So many revoked devices of another team have revoked 250 keys each.
-fn give_orphans(net: &Network, device: &Device, puppets: usize) {
+fn give_unattached(net: &Network, device: &Device, puppets: usize) {
     for _ in 0..puppets {
         let puppet = net.enroll(&net.coordinators[1], Role::Device);
         let junk = (0..250).map(|_| net.revoke(&puppet, &net.enroll(&puppet, Role::Subkey)));
@@ -203,23 +203,23 @@ fn give_orphans(net: &Network, device: &Device, puppets: usize) {
     }
 }
 
-/// Whether a device answers after two short meetings with a sponsor that has their orphans.
+/// Whether a device answers after two short meetings with a sponsor that has their unattached revocations.
 fn is_briefed_beside_puppets(puppets: usize) -> bool {
     let net = Network::new();
     let team = &net.teams[OWN];
     let sponsor = net.device(&team[0], &history(&net));
-    give_orphans(&net, &sponsor, puppets);
+    give_unattached(&net, &sponsor, puppets);
     is_briefed_within(2, &net, [&join(&net, &team[2]).0, &sponsor])
 }
 
 #[test]
-fn until_its_sponsors_orphans_have_crossed_it_answers_on_no_other_word() {
+fn until_its_sponsors_unattached_revocations_have_crossed_it_answers_on_no_other_word() {
     both_ways(|order| {
         let net = Network::new();
         let (team, fallen, history) = (&net.teams[OWN], &net.teams[3], history(&net));
         let [sponsor, mate] = [0, 1].map(|place| net.device(&team[place], &history));
         give(&sponsor, &[net.revoke(&fallen[0], &fallen[1]), net.depose(3)]);
-        give_orphans(&net, &sponsor, 20);
+        give_unattached(&net, &sponsor, 20);
         let again = [net.enroll_again(&net.teams[4][0], &fallen[1], Role::Device).enrollment()];
         let (new, platform) = join(&net, &team[2]);
         give(&mate, &again);
@@ -265,7 +265,7 @@ fn a_partial_witness_gives_a_whole_one_no_yes_for_a_key_that_was_revoked_in_anot
 }
 
 #[test]
-fn a_distant_thiefs_orphans_do_not_delay_its_briefing() {
+fn a_distant_thiefs_unattached_revocations_do_not_delay_its_briefing() {
     assert!(is_briefed_beside_puppets(20));
 }
 

@@ -96,8 +96,8 @@ fn each_need_lets_in_whom_it_says_and_a_no_says_why() {
     use Denial::{CutOff, NotAdmin, NotOnRoster, Revoked, Unknown};
     let fixture = Fixture::new();
     let (net, team) = (&fixture.net, &fixture.net.teams[0]);
-    let [subkey, orphan] = [1, 2].map(|sponsor| net.enroll(&team[sponsor], Role::Subkey));
-    fixture.spread(&[subkey.enrollment(), orphan.enrollment()]);
+    let [subkey, unattached_revocation] = [1, 2].map(|sponsor| net.enroll(&team[sponsor], Role::Subkey));
+    fixture.spread(&[subkey.enrollment(), unattached_revocation.enrollment()]);
     fixture.spread(&[net.revoke(&team[0], &team[2])]);
     for (signer, expected) in [
         (&team[1], [None, Some(NotAdmin), None]),
@@ -108,7 +108,7 @@ fn each_need_lets_in_whom_it_says_and_a_no_says_why() {
         (&team[5], [Some(NotOnRoster), Some(NotAdmin), Some(NotOnRoster)]),
         (&net.teams[3][0], [Some(NotOnRoster), Some(NotAdmin), Some(NotOnRoster)]),
         (&team[2], [Some(Revoked); 3]),
-        (&orphan, [Some(CutOff); 3]),
+        (&unattached_revocation, [Some(CutOff); 3]),
         (&fixture.newcomer().0, [Some(Unknown); 3]),
     ] {
         for (need, denial) in [Need::Member, Need::Admin, Need::MemberOrAdmin].into_iter().zip(expected) {

@@ -1,7 +1,7 @@
 //! A refused peer hands over the revocations of cut-off keys. It may be the thief, so that must gain it little.
 
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{LastWords, Message};
+use meetsync::meeting::wire::{FinalRevocations, Message};
 use meetsync::{Device, Side};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{count_held, is_revoked, maintain};
@@ -25,11 +25,11 @@ fn call(net: &Network, victim: &Device) -> Call {
 
 fn names(revocations: &[Fact]) -> Message {
     let start = |fact: &Fact| *fact.revoked_key().unwrap().0.first_chunk().unwrap();
-    Message::LastWords(LastWords::Names(revocations.iter().map(start).collect()))
+    Message::FinalRevocations(FinalRevocations::Names(revocations.iter().map(start).collect()))
 }
 
 fn sent(revocation: &[u8]) -> Message {
-    Message::LastWords(LastWords::Revocations(file::encode([revocation]).into()))
+    Message::FinalRevocations(FinalRevocations::Revocations(file::encode([revocation]).into()))
 }
 
 /// A live admin enrolls the key, and the device hears that from a witness that lacks its revocation.
@@ -103,7 +103,9 @@ fn trusted_keys_are_asked_for_first_and_few_others_while_more_may_be_named() {
     let victim = device(&net, &net.teams[21][4], &[enrollments, vec![net.depose(0)]].concat());
     let mut call = call(&net, &victim);
     call.say([names(&[junk, vec![net.depose(4)]].concat())]).listen();
-    let Some(Message::LastWords(LastWords::Want(keys))) = call.heard.last() else { panic!("no request") };
+    let Some(Message::FinalRevocations(FinalRevocations::Want(keys))) = call.heard.last() else {
+        panic!("no request")
+    };
     assert!(net.teams[4][0].key().0.starts_with(&keys.0[0]));
     assert_eq!(keys.0.len(), 1 + 16);
 }
@@ -126,7 +128,7 @@ fn a_full_disk_takes_a_teammates_revocation_and_the_carrier_need_not_call_again(
 
 /// The alarm would stop every answer.
 #[test]
-fn a_revoked_thief_does_not_overflow_the_home_of_a_full_disk() {
+fn a_revoked_thief_does_not_overflow_the_wal_of_a_full_disk() {
     let (net, disks) = (Network::new(), Disks::default());
     let (enrollments, junk) = puppets(&net, 4000);
     let peer = disks.set_up(&net, &net.teams[21][4], &[&enrollments[..], &[net.depose(0)]].concat());
@@ -170,7 +172,7 @@ fn a_revoked_thiefs_puppet_plants_no_more_revocations_of_unknown_keys_than_its_f
 
 /// Each key that it revokes is a fallen subtree with places of its own.
 #[test]
-fn a_thief_that_revokes_its_own_deputies_plants_no_more_than_its_room_for_orphans() {
+fn a_thief_that_revokes_its_own_deputies_plants_no_more_than_its_room_for_unattached_revocations() {
     let net = Network::new();
     // The room is halved at each level, so a deep thief reaches the end of it soon.
     let (mut thief, mut known) = (net.enroll(&net.teams[0][0], Role::Admin), Vec::new());

@@ -70,7 +70,7 @@ fn it_takes_no_place_of_an_earlier_teammate_or_of_another_subtree() {
 }
 
 #[test]
-fn it_uses_none_of_the_reserve_and_no_other_subtrees_part_of_the_home() {
+fn it_uses_none_of_the_reserve_and_no_other_subtrees_part_of_the_wal() {
     let (net, disks) = (Network::new(), Disks::default());
     let ((enrollments, junk), lost) = (puppets(&net, 300), &net.teams[1][5]);
     let history = [enrollments, vec![net.depose(0), net.depose(1)]].concat();

@@ -242,12 +242,12 @@ fn a_thiefs_revocation_goes_before_those_of_the_keys_below_it() {
 }
 
 #[test]
-fn a_full_disk_ends_the_yes_and_acknowledges_a_revocation_only_if_its_home_has_room() {
+fn a_full_disk_ends_the_yes_and_acknowledges_a_revocation_only_if_its_wal_has_room() {
     for has_room in [true, false] {
         let (net, disk, mut settings) =
             (Network::new(), Arc::<FaultyDisk>::default(), meetsync_testkit::network::settings());
         if !has_room {
-            settings.caps.home_bytes = 0;
+            settings.caps.wal_bytes = 0;
         }
         let (thief, platform) =
             (&net.teams[0][4], meetsync::Platform { disk: disk.clone(), ..net.platform() });

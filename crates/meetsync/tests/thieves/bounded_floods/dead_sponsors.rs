@@ -8,7 +8,7 @@ use meetsync_testkit::network::give;
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock};
-use crate::by_hand::{last_words, raw, tell};
+use crate::by_hand::{final_revocations, raw, tell};
 
 const SPONSORS: usize = 1000;
 /// Going through them takes a read for each.
@@ -53,11 +53,11 @@ fn a_message_that_repeats_its_revocation_goes_through_them_once() {
 
 /// T2.
 #[test]
-fn so_do_the_last_words_of_a_revoked_thief_in_any_number_of_meetings() {
+fn so_do_the_final_revocations_of_a_revoked_thief_in_any_number_of_meetings() {
     let net = Network::new();
     let Planted { disk, victim, revocation, .. } = plant(&net);
     give(&victim, &[net.depose(0)]);
-    let meet = |_| drop(tell(&net.teams[0][0], &victim, vec![vec![last_words(&revocation); 32]]));
+    let meet = |_| drop(tell(&net.teams[0][0], &victim, vec![vec![final_revocations(&revocation); 32]]));
     let reads = disk.reads_during(|| (0..4).for_each(meet));
     assert!(reads < ONCE, "{reads} reads");
 }

@@ -128,7 +128,7 @@ fn bytes_pushed_unasked() {
 }
 
 #[test]
-fn last_words() {
+fn final_revocations() {
     let net = Network::new();
     let (thief, admin) = (&net.teams[3][0], &net.teams[4][0]);
     let (enrollments, revocations): (Vec<Fact>, Vec<Fact>) = (0..225)
@@ -136,13 +136,13 @@ fn last_words() {
         .map(|device| (device.enrollment(), net.revoke(admin, &device)))
         .unzip();
     let victim = net.device(&net.teams[20][4], &[enrollments, vec![net.depose(3)]].concat());
-    let words = revocations.iter().map(crate::by_hand::last_words);
+    let words = revocations.iter().map(crate::by_hand::final_revocations);
     let report = tell(thief, &victim, vec![words.collect()]);
     assert_eq!((count_held(&victim, &revocations), report.facts_received), (224, 224));
 }
 
 #[test]
-fn forged_last_words() {
+fn forged_final_revocations() {
     let net = Network::new();
     let (thief, news) = (&net.teams[3][0], [net.depose(4)]);
     let mut forged = net.depose(5).bytes().to_vec();
@@ -150,7 +150,7 @@ fn forged_last_words() {
     for (count, is_taken) in [(31, true), (32, false)] {
         let victim = net.device(&net.teams[20][4], &[net.depose(3)]);
         let mut words = vec![Message::Revocation(forged.clone().into()); count];
-        words.push(crate::by_hand::last_words(&news[0]));
+        words.push(crate::by_hand::final_revocations(&news[0]));
         tell(thief, &victim, vec![words]);
         assert_eq!(count_held(&victim, &news) == 1, is_taken);
     }

@@ -7,7 +7,7 @@ use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{device, dock, work_of};
-use crate::by_hand::{last_words, tell};
+use crate::by_hand::{final_revocations, tell};
 
 /// So many enrollments of one puppet.
 fn crowd(net: &Network, thief: &Member, enrollments: usize) -> (Key, Vec<Fact>) {
@@ -52,7 +52,8 @@ fn a_revoked_thief_cannot_have_them_gone_through_for_each_forged_revocation() {
         let victim = device(&net, &net.teams[20][4], &history);
         let place = real.bytes().windows(32).position(|bytes| bytes == thief.key().0).unwrap();
         let forged = |key: Key| [&real.bytes()[..place], &key.0, &real.bytes()[place + 32..]].concat();
-        let words = lookalikes(puppet).take(32).map(|key| last_words(&Fact::decode(&forged(key)).unwrap()));
+        let words =
+            lookalikes(puppet).take(32).map(|key| final_revocations(&Fact::decode(&forged(key)).unwrap()));
         work_of(|| drop(tell(thief, &victim, vec![words.collect()])))
     });
 }

@@ -32,8 +32,8 @@ fn a_peer_that_takes_only_one_page_gets_no_other_and_is_probed_for_revoked_keys(
     let (trusted, backlog) = (&net.teams[5][3], net.filler(3000));
     let victim = net.device(&net.teams[1][3], &backlog);
     let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
-    let orphans = NewsMessage::Orphans(List(vec![*trusted.key().0.first_chunk().unwrap()]));
-    call.say([NewsMessage::Names(List(Vec::new())), orphans].map(Message::News)).listen();
+    let unattached = NewsMessage::Unattached(List(vec![*trusted.key().0.first_chunk().unwrap()]));
+    call.say([NewsMessage::Names(List(Vec::new())), unattached].map(Message::News)).listen();
     let names =
         |it: &Message| if let Message::News(NewsMessage::Names(it)) = it { Some(it.clone()) } else { None };
     let names = call.heard.iter().find_map(names).unwrap();
@@ -41,7 +41,7 @@ fn a_peer_that_takes_only_one_page_gets_no_other_and_is_probed_for_revoked_keys(
     assert!(call.count_heard(Message::carries_facts) > 0);
     assert_eq!(call.count_heard(|it| matches!(it, Message::News(NewsMessage::Names(_)))), 1);
     assert_eq!(
-        call.count_heard(|it| matches!(it, Message::News(NewsMessage::Orphans(it)) if it.0.len() <= 32)),
+        call.count_heard(|it| matches!(it, Message::News(NewsMessage::Unattached(it)) if it.0.len() <= 32)),
         1
     );
     // The third says that it would take more.

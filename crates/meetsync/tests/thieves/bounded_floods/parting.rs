@@ -8,7 +8,7 @@ use meetsync::meeting::wire::Message;
 use meetsync_testkit::network::{count_held, is_revoked};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
-use crate::by_hand::{last_words, tell};
+use crate::by_hand::{final_revocations, tell};
 
 #[test]
 fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
@@ -33,7 +33,7 @@ fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
 }
 
 #[test]
-fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
+fn final_revocations_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
     let net = Network::new();
     let (thief, disk) = (&net.teams[3][0], Arc::<FaultyDisk>::default());
     let decoy = net.enroll(thief, Role::Device);
@@ -55,7 +55,7 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
         // Only so that a commit which waits for this very read fails the test instead of hanging it.
         outcome.send(is_done.recv_timeout(Duration::from_secs(60))).unwrap();
     });
-    let words = last_words(&net.revoke(thief, &decoy));
+    let words = final_revocations(&net.revoke(thief, &decoy));
     tell(thief, &victim, vec![vec![words]]);
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
 }

@@ -119,7 +119,7 @@ fn a_cut_off_revocation_travels_once_its_key_has_a_live_enrollment() {
         let net = Network::new();
         let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));
         let [late, later] = [(); 2].map(|()| net.enroll(thief, Role::Subkey));
-        // So that there is no room for it as an orphan.
+        // So that there is no room for it as an unattached revocation.
         give(&other, &Vec::from_iter((0..256).map(|_| net.revoke(thief, &net.enroll(thief, Role::Subkey)))));
         give(&holder, &[late.enrollment(), later.enrollment(), net.revoke(thief, &late)]);
         give(&holder, &floods(&net, KEYS, true));

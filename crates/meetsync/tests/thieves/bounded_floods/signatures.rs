@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
-use crate::by_hand::{last_words, raw, tell};
+use crate::by_hand::{final_revocations, raw, tell};
 
 /// The sizes of the batches that the ledger says it is verifying.
 #[derive(Clone, Default)]
@@ -71,11 +71,11 @@ fn a_peer_that_gets_no_meeting_cannot_have_a_bundle_of_junk_verified() {
         assert!(verified <= 3, "{verified} facts of {name}");
     }
 
-    // Last words that have the right are still verified and taken, by a consent that is new here.
+    // Final revocations that have the right are still verified and taken, by a consent that is new here.
     let (admin, stolen) = (&net.teams[4][0], &net.teams[5][3]);
     let again =
         net.enroll_key(admin, stolen.secret.clone(), Role::Device, admin.scope.clone(), Default::default());
-    let words = last_words(&net.revoke(admin, &again));
+    let words = final_revocations(&net.revoke(admin, &again));
     assert_eq!(verified_during(|| drop(tell(thief, &victim, vec![vec![words]]))), 1);
     assert!(is_revoked(&victim, stolen));
 }

@@ -109,7 +109,7 @@ fn a_devices_revocation_that_was_acknowledged_on_a_full_disk_outlasts_a_flipped_
     [&disks.store, &disks.copy].into_iter().for_each(|disk| disk.leave_free(0));
     assert_eq!(own.add_facts(std::slice::from_ref(&revocation)).unwrap(), [Intake::Stored]);
     drop(own);
-    disks.flip_a_bit_at_home_in(revocation.signature());
+    disks.flip_a_bit_in_wal_in(revocation.signature());
     [&disks.store, &disks.copy].into_iter().for_each(|disk| disk.make_room());
     assert_no_yes(&after_the_fault(&net, &disks, owner, &[]), stolen);
 }

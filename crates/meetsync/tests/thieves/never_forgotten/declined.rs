@@ -23,15 +23,15 @@ use crate::theft_stays_local::admission::all_agreed;
 enum Trouble {
     /// It is in force all the same.
     FullDisk,
-    /// The home has no room either, and keeps the key's name.
-    FullHome,
+    /// The write-ahead log has no room either, and keeps the key's name.
+    FullWal,
     /// It is only in memory.
     ReadOnly,
 }
 
 /// The last line that a failed test has printed says which it was.
 fn troubles() -> impl Iterator<Item = Trouble> {
-    [Trouble::FullDisk, Trouble::FullHome, Trouble::ReadOnly].into_iter().inspect(|it| println!("{it:?}"))
+    [Trouble::FullDisk, Trouble::FullWal, Trouble::ReadOnly].into_iter().inspect(|it| println!("{it:?}"))
 }
 
 struct TroubledDisk {
@@ -42,8 +42,8 @@ struct TroubledDisk {
 impl TroubledDisk {
     fn of_new_device(trouble: Trouble, net: &Network, member: &Member, history: &[Fact]) -> (Device, Self) {
         let (disk, mut settings) = (FaultyDisk::default(), settings());
-        if trouble == Trouble::FullHome {
-            settings.caps.home_bytes = 0;
+        if trouble == Trouble::FullWal {
+            settings.caps.wal_bytes = 0;
         }
         let platform = Platform { disk: Arc::new(disk.clone()), ..net.platform() };
         let device = open_caught_up(platform, &net.root, member.identity(), settings);
@@ -77,11 +77,11 @@ impl TroubledDisk {
     }
 
     #[track_caller]
-    fn assert_revoked_or_doubted(&self, device: &Device, member: &Member) {
+    fn assert_revoked_or_unstored(&self, device: &Device, member: &Member) {
         match (self.trouble, device.is_trusted(&member.key())) {
             (Trouble::FullDisk, Ok(false)) => {}
             (
-                Trouble::FullHome | Trouble::ReadOnly,
+                Trouble::FullWal | Trouble::ReadOnly,
                 Err(Error::Stale(Staleness::RevocationDeclined { .. })),
             ) => {}
             other => panic!("{other:?}"),
@@ -113,7 +113,7 @@ fn a_disk_that_has_turned_read_only_does_not_make_a_device_forget_a_revocation()
         // An agreement is renewed without any write.
         wait_a_day(&net);
         dock(&bystander, &victim);
-        disk.assert_revoked_or_doubted(&victim, stolen);
+        disk.assert_revoked_or_unstored(&victim, stolen);
         assert!(says_yes(&victim, honest));
     }
 }
@@ -254,16 +254,16 @@ fn a_compaction_does_not_make_a_device_forget_a_crowd_of_declined_revocations() 
         let (victim, disk, bystander) = up_to_date(trouble, &net, &history);
         disk.begin();
         disk.hand_in(&victim, &crowd.iter().map(|key| net.revoke(&top, key)).collect::<Vec<_>>());
-        disk.assert_revoked_or_doubted(&victim, &stolen);
-        let is_doubted =
+        disk.assert_revoked_or_unstored(&victim, &stolen);
+        let has_unstored_revocation =
             matches!(victim.status().unwrap().partly_stale, Some(Staleness::RevocationDeclined { .. }));
-        assert_eq!(is_doubted, trouble != Trouble::FullDisk);
+        assert_eq!(has_unstored_revocation, trouble != Trouble::FullDisk);
 
         disk.end();
         victim.compact(&mut |_, _| {}).unwrap();
         dock(&victim, &bystander);
-        if trouble == Trouble::FullHome {
-            disk.assert_revoked_or_doubted(&victim, &stolen);
+        if trouble == Trouble::FullWal {
+            disk.assert_revoked_or_unstored(&victim, &stolen);
         } else {
             assert!(!victim.is_trusted(&stolen.key()).unwrap());
         }
@@ -297,7 +297,7 @@ fn a_meeting_ends_although_the_follower_declines_the_revocation_of_a_large_subtr
         give(&leader, &[net.revoke(&net.teams[0][0], stolen)]);
         disk.begin();
         dock_with(&follower, &leader, |flight| assert!(flight < 500, "the meeting goes in circles"));
-        disk.assert_revoked_or_doubted(&follower, stolen);
+        disk.assert_revoked_or_unstored(&follower, stolen);
     }
 }
 
@@ -402,11 +402,11 @@ fn the_operators_declined_revocation_is_remembered_although_its_key_is_enrolled_
         match trouble {
             // The disk works again, so that meeting has stored it.
             Trouble::ReadOnly => assert!(!victim.is_trusted(&stolen.key()).unwrap()),
-            _ => disk.assert_revoked_or_doubted(&victim, &stolen),
+            _ => disk.assert_revoked_or_unstored(&victim, &stolen),
         }
         assert!(says_yes(&victim, admin));
         maintain(&victim);
-        assert_eq!(is_revoked(&victim, &stolen), trouble != Trouble::FullHome);
+        assert_eq!(is_revoked(&victim, &stolen), trouble != Trouble::FullWal);
         assert!(!says_yes(&victim, &stolen));
     }
 }
@@ -420,7 +420,7 @@ fn a_declined_key_gets_no_meeting_through_a_puppet_that_it_enrolls_afterwards() 
         disk.hand_in(&victim, &[net.depose(1)]);
         let puppet = net.new_device(&net.enroll(&net.teams[1][0], Role::Device));
         let [of_puppet, of_victim] = dock(&puppet, &victim);
-        let can_show_it = trouble != Trouble::FullHome;
+        let can_show_it = trouble != Trouble::FullWal;
         assert_eq!((of_victim.outcome, of_puppet.facts_received), (Outcome::Refused, can_show_it.into()));
         assert_eq!(is_revoked(&puppet, &net.teams[1][0]), can_show_it, "that one fact says why");
     }
@@ -496,7 +496,7 @@ fn a_witness_that_changed_sponsors_midway_falls_with_the_declined_revocation_of_
             Trouble::FullDisk => {
                 assert!(matches!(answer, Err(Error::Stale(Staleness::WitnessUntrusted { .. }))), "{answer:?}")
             }
-            _ => disk.assert_revoked_or_doubted(&device, &net.teams[5][3]),
+            _ => disk.assert_revoked_or_unstored(&device, &net.teams[5][3]),
         }
     }
 }

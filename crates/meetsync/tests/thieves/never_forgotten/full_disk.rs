@@ -24,7 +24,7 @@ struct Victim<'a> {
 }
 
 impl<'a> Victim<'a> {
-    /// It holds `history`, and is down to its reserve. So small a reserve gives its home the least room.
+    /// It holds `history`, and is down to its reserve. So small a reserve gives its write-ahead log the least room.
     fn new(net: &'a Network, history: &[Fact]) -> Self {
         let disk = Arc::<FaultyDisk>::default();
         let victim = Self { net, device: net.device_on(disk.clone(), &net.teams[20][4], history), disk };
@@ -208,9 +208,9 @@ fn no_yes_rests_on_a_key_whose_revocation_did_not_fit() {
     let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let rosters: Vec<Fact> = net.teams.iter().map(|team| net.roster(&team[0], 1, team)).collect();
     drop(net.device_on(disk.clone(), &net.teams[20][4], &rosters));
-    let no_home = Settings { caps: Caps { home_bytes: 0, ..Caps::default() }, ..settings() };
+    let no_wal = Settings { caps: Caps { wal_bytes: 0, ..Caps::default() }, ..settings() };
     let (victim, carrier) =
-        (net.restart(disk.clone(), &net.teams[20][4], no_home), net.device(&net.teams[21][4], &rosters));
+        (net.restart(disk.clone(), &net.teams[20][4], no_wal), net.device(&net.teams[21][4], &rosters));
     net.meet(&carrier, &victim, 3.0).assert_both(Outcome::Complete);
     disk.remove("reserve").unwrap();
     disk.leave_free(0);
@@ -239,7 +239,7 @@ fn no_yes_rests_on_a_key_whose_revocation_did_not_fit() {
 }
 
 #[test]
-fn with_room_in_the_home_the_same_revocations_are_in_force_at_once() {
+fn with_room_in_the_wal_the_same_revocations_are_in_force_at_once() {
     let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let rosters: Vec<Fact> = net.teams.iter().map(|team| net.roster(&team[0], 1, team)).collect();
     let (victim, carrier) =
@@ -264,7 +264,7 @@ fn with_room_in_the_home_the_same_revocations_are_in_force_at_once() {
 }
 
 #[test]
-fn a_home_of_the_usual_size_takes_all_that_junk_and_the_revocations_after_it() {
+fn a_wal_of_the_usual_size_takes_all_that_junk_and_the_revocations_after_it() {
     let net = Network::new();
     let (thief, neighbour) = (&net.teams[3][0], &net.teams[6]);
     let (keys, revocations) = junk(&net, std::slice::from_ref(thief), Role::Device);

@@ -20,13 +20,13 @@ fn try_to_maintain(tablet: &Device) {
 }
 
 /// Only the log and the second copy have the stolen key's revocation.
-fn with_emptied_home() -> Tablet {
+fn with_emptied_wal() -> Tablet {
     let scene = Tablet::with(Room::Small);
     let tablet = scene.set_up(&[]);
     give(&tablet, &scene.revocation());
     give(&tablet, &[scene.net.depose(3)]);
     maintain(&tablet);
-    assert!(!scene.read_home(1).windows(32).contains(&&scene.stolen().key().0[..]));
+    assert!(!scene.read_wal(1).windows(32).contains(&&scene.stolen().key().0[..]));
     scene
 }
 
@@ -54,7 +54,7 @@ fn run_on_full_disks(scene: &Tablet) {
 fn a_second_loss_before_there_is_room_to_mend_the_first_brings_no_yes() {
     for [first, second] in [[SECOND_COPY, LOG], [LOG, SECOND_COPY]] {
         println!("{first:?} first");
-        let scene = with_emptied_home();
+        let scene = with_emptied_wal();
         lose(&scene, first);
         run_on_full_disks(&scene);
         lose(&scene, second);
@@ -68,7 +68,7 @@ fn a_second_loss_before_there_is_room_to_mend_the_first_brings_no_yes() {
 #[test]
 fn one_loss_leaves_no_doubt_once_there_is_room() {
     for lost in [&[SECOND_COPY][..], &[LOG], &[LOG, NAMES]] {
-        let scene = with_emptied_home();
+        let scene = with_emptied_wal();
         lost.iter().for_each(|file| lose(&scene, *file));
         run_on_full_disks(&scene);
         let tablet = scene.start();
@@ -98,7 +98,7 @@ fn a_second_revocation_of_a_key_is_stored_and_outlasts_a_restart() {
 }
 
 #[test]
-fn no_snapshot_lacks_a_revocation_that_only_the_home_has() {
+fn no_snapshot_lacks_a_revocation_that_only_the_wal_has() {
     let scene = Tablet::new();
     let tablet = scene.set_up(&[]);
     fill_both(&scene);
@@ -108,21 +108,21 @@ fn no_snapshot_lacks_a_revocation_that_only_the_home_has() {
 
 /// As after an upgrade from a release that had none.
 #[test]
-fn a_new_home_does_not_bring_the_disk_into_its_reserve() {
+fn a_new_wal_does_not_bring_the_disk_into_its_reserve() {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
-    let whole = scene.read_home(0).len();
-    scene.remove_home(0);
+    let whole = scene.read_wal(0).len();
+    scene.remove_wal(0);
     scene.store.leave_free(scene.settings().disk_reserve_bytes + whole as u64 / 2);
     let tablet = scene.start();
     maintain(&tablet);
     assert_eq!(tablet.add_facts(&scene.net.filler(1)).unwrap(), [Intake::Stored]);
-    assert!(scene.read_home(0).len() >= whole / 8);
+    assert!(scene.read_wal(0).len() >= whole / 8);
 
     scene.store.make_room();
     scene.net.clock.advance(Duration::from_secs(10));
     maintain(&tablet);
-    assert_eq!(scene.read_home(0).len(), whole);
+    assert_eq!(scene.read_wal(0).len(), whole);
 }
 
 #[test]
@@ -139,9 +139,9 @@ fn nor_does_it_keep_one_there_that_had_little_to_spare() {
 fn two_files_give_back_together_what_neither_could_alone() {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
-    let (whole, reserve) = (scene.read_home(0).len(), scene.settings().disk_reserve_bytes);
+    let (whole, reserve) = (scene.read_wal(0).len(), scene.settings().disk_reserve_bytes);
     let leave_free = |bytes| scene.disks().into_iter().for_each(|disk| disk.leave_free(bytes));
-    (0..2).for_each(|folder| scene.remove_home(folder));
+    (0..2).for_each(|folder| scene.remove_wal(folder));
     leave_free(reserve + whole as u64 / 2);
     let tablet = scene.start();
     for (shortfall, is_borrowed) in [(1, true), (whole, false)] {
@@ -150,16 +150,16 @@ fn two_files_give_back_together_what_neither_could_alone() {
         scene.copy.leave_free(reserve - shortfall as u64 - u64::from(is_borrowed));
         scene.net.clock.advance(Duration::from_secs(10));
         maintain(&tablet);
-        assert_eq!([0, 1].map(|folder| scene.read_home(folder).len() > whole / 2), [is_borrowed; 2]);
+        assert_eq!([0, 1].map(|folder| scene.read_wal(folder).len() > whole / 2), [is_borrowed; 2]);
     }
 }
 
-/// Above its reserve, the disk has room for one of so many `parts` of the home.
+/// Above its reserve, the disk has room for one of so many `parts` of the write-ahead log.
 fn assert_that_a_dip_ends(parts: u64) {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
-    let (whole, reserve) = (scene.read_home(0).len(), scene.settings().disk_reserve_bytes);
-    scene.remove_home(0);
+    let (whole, reserve) = (scene.read_wal(0).len(), scene.settings().disk_reserve_bytes);
+    scene.remove_wal(0);
     scene.store.leave_free(reserve + whole as u64 / parts);
     let tablet = scene.start();
     maintain(&tablet);

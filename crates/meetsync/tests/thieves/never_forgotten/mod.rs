@@ -3,9 +3,7 @@
 pub mod after_a_wipe;
 pub mod declined;
 pub mod declined_and_restarted;
-pub mod doubted;
 pub mod full_disk;
-pub mod home;
 pub mod kept;
 pub mod long_full_disk;
 mod notices;
@@ -13,3 +11,5 @@ pub mod old_stores;
 pub mod passed_over;
 pub mod second_copy;
 mod uncopied;
+pub mod unstored;
+pub mod wal;

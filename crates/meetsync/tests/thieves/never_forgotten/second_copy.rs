@@ -9,7 +9,7 @@ use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock, work_of};
-use crate::tablet::is_home;
+use crate::tablet::is_wal;
 
 /// Several of the batches in which maintenance fills the copy.
 const COPY_BYTES: u64 = 512 << 10;
@@ -22,12 +22,12 @@ fn wiped(net: &Network, copy: &Arc<FaultyDisk>) -> Device {
     device
 }
 
-/// Without the home, which never changes its size.
+/// Without the write-ahead log, which never changes its size.
 fn size(copy: &FaultyDisk) -> u64 {
     copy.list()
         .unwrap()
         .iter()
-        .filter(|name| !is_home(name))
+        .filter(|name| !is_wal(name))
         .map(|name| copy.open(name).unwrap().size().unwrap())
         .sum()
 }

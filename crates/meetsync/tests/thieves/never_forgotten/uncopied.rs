@@ -74,7 +74,7 @@ fn a_copy_that_is_lost_on_a_full_disk_and_a_later_wipe_give_no_yes() {
 }
 
 #[test]
-fn a_later_start_does_not_read_again_what_the_home_stands_in_for() {
+fn a_later_start_does_not_read_again_what_the_wal_stands_in_for() {
     let scene = Tablet::with(Room::Small);
     let (keys, enrollments, revocations) = scene.junk();
     provision_store_alone(&scene, &[&enrollments[..], &revocations, &scene.net.filler(1000)].concat());
@@ -127,7 +127,7 @@ fn the_reads_of_the_store_do_not_grow_without_those_names() {
 }
 
 #[test]
-fn revocations_with_no_room_at_home_are_not_seen_before_they_are_in_the_second_folder() {
+fn revocations_with_no_room_in_wal_are_not_seen_before_they_are_in_the_second_folder() {
     for is_copy_full in [false, true] {
         let scene = Tablet::with(Room::Small);
         let ((keys, enrollments, revocations), tablet) = (scene.junk(), scene.set_up(&[]));

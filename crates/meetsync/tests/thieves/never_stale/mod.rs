@@ -2,5 +2,5 @@
 
 pub mod comeback;
 pub mod first_witness;
-pub mod seals;
+pub mod stamps;
 pub mod wiped;

@@ -151,7 +151,7 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
     let (thief, puppet) = (&net.teams[0][4], net.enroll(&net.root, Role::Admin));
     for (overlaps, is_acknowledged) in [(false, true), (true, true), (false, false)] {
         let victim = Victim::new(&net);
-        // The fact's length becomes the distance to its author's card, which is found among these zeros.
+        // The fact's length becomes the distance to its author's signer summary, which is found among these zeros.
         give(&victim.device, &[wrapper(thief, vec![0; 2 * BODY_BYTES])]);
         let (at, blank) = (victim.end(), wrapper(thief, vec![0; BODY_BYTES]));
         let stored = postcard::to_stdvec(blank.bytes()).unwrap();
@@ -181,21 +181,22 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
     }
 }
 
-/// An honest enrollment, well signed, with a card that names another key. What that admin signs later is packed
-/// against the card.
+/// An honest enrollment, well signed, with a signer summary that names another key. What that admin signs later is packed
+/// against the signer summary.
 #[test]
-fn a_false_card_costs_no_fact_that_is_acknowledged_later() {
+fn a_false_signer_summary_costs_no_fact_that_is_acknowledged_later() {
     let net = Network::new();
     let (thief, admin) = (&net.teams[0][4], net.admin(&net.coordinators[1], "r1/new"));
     let victim = Victim::new(&net);
     victim.take_and_damage(thief, |at| {
         let fact = admin.enrollment();
-        // The fact that ends at the card is then one that begins in the bytes before the record.
+        // The fact that ends at the signer summary is then one that begins in the bytes before the record.
         let mut outer = wrapper(thief, vec![0; 4 + fact.bytes().len() - 64]).bytes()[..77].to_vec();
         let start = outer.len();
         outer.extend([&[0xa0, 1][..], &postcard::to_stdvec(fact.bytes()).unwrap()].concat());
-        let card = [&(outer.len() as u16).to_le_bytes()[..], &[7; 32], &FactId::of(&outer).0, &[0]].concat();
-        let packed = [&outer[start..], &card].concat();
+        let summary =
+            [&(outer.len() as u16).to_le_bytes()[..], &[7; 32], &FactId::of(&outer).0, &[0]].concat();
+        let packed = [&outer[start..], &summary].concat();
         [&outer[..start], &checksummed(at + start as u64, &packed, fact.bytes())].concat()
     });
     let victim = victim.mended();
@@ -214,35 +215,37 @@ fn what_only_looks_like_a_roster_costs_a_repair_little() {
         victim.take_and_damage(&net.teams[0][4], |_| body);
         work_of(|| drop(victim.mended()))
     };
-    // It has 16,000 members, all on one card among the zeros before it.
+    // It has 16,000 members, all on one signer summary among the zeros before it.
     let roster = [&[0xa0, 3, 68][..], &[0; 70], &[0x80, 0x7d], &[68], &[0; 16_010]].concat();
     let body = [&[0; 70][..], &roster].concat();
     assert!(cost(body.clone()) < 2 * cost(vec![0; body.len()]));
 }
 
-/// A roster of the thief's, well signed, says where two honest keys have their cards. One place reads right only as a
-/// card, and the other only as the end of a fact. An honest roster that was packed against both could not be read.
+/// A roster of the thief's, well signed, says where two honest keys have their signer summaries. One place reads right only as a
+/// signer summary, and the other only as the end of a fact. An honest roster that was packed against both could not be read.
 #[test]
-fn nor_do_false_places_of_cards() {
+fn nor_do_false_places_of_signer_summaries() {
     let net = Network::new();
     let (thief, team) = (&net.teams[0][0], &net.teams[1]);
     let victim = Victim::new(&net);
-    let first_card = victim.end() + HEADER_BYTES;
-    let card = |member: &Member| [&[0; 2][..], &member.key().0, &member.enrollment().id().0, &[0]].concat();
-    let only_a_card = [&card(&team[1])[..66], &[1, b'!']].concat();
-    let cards = [only_a_card, card(thief), team[2].enrollment().bytes().into(), vec![0; 67]];
-    let [as_card, signer, _, as_fact] = [0, 1, 2, 3].map(|n| first_card + cards[..n].concat().len() as u64);
-    give(&victim.device, &[wrapper(thief, cards.concat())]);
+    let first_summary = victim.end() + HEADER_BYTES;
+    let summary =
+        |member: &Member| [&[0; 2][..], &member.key().0, &member.enrollment().id().0, &[0]].concat();
+    let only_a_summary = [&summary(&team[1])[..66], &[1, b'!']].concat();
+    let summaries = [only_a_summary, summary(thief), team[2].enrollment().bytes().into(), vec![0; 67]];
+    let [as_summary, signer, _, as_fact] =
+        [0, 1, 2, 3].map(|n| first_summary + summaries[..n].concat().len() as u64);
+    give(&victim.device, &[wrapper(thief, summaries.concat())]);
     victim.take_and_damage(thief, |at| {
         let mut bytes = Vec::new();
-        for (member, card) in [(&team[1], as_card), (&team[2], as_fact)] {
+        for (member, summary) in [(&team[1], as_summary), (&team[2], as_fact)] {
             let (at, roster) =
-                (at + bytes.len() as u64, net.roster(thief, card, std::slice::from_ref(member)));
+                (at + bytes.len() as u64, net.roster(thief, summary, std::slice::from_ref(member)));
             let signature = &roster.bytes()[roster.bytes().len() - 64..];
             let packed = [
                 postcard::to_stdvec(&(0xa0u8, 3u8, at - signer, roster.date().to_le_bytes())).unwrap(),
                 signature.into(),
-                postcard::to_stdvec(&(Some(&thief.scope), card, vec![at - card], 0u8)).unwrap(),
+                postcard::to_stdvec(&(Some(&thief.scope), summary, vec![at - summary], 0u8)).unwrap(),
             ];
             bytes.extend(checksummed(at, &packed.concat(), roster.bytes()));
         }

@@ -2,7 +2,7 @@
 
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{LastWords, Message};
+use meetsync::meeting::wire::{FinalRevocations, Message};
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -70,15 +70,15 @@ fn a_cut_off_carrier_hands_over_the_revocation_of_anothers_subkey() {
     assert_eq!(handed_over_of(1, Role::Subkey), 1);
 }
 
-/// Whether it hands over a subkey's revocation, after which a thief's orphans have come.
-fn is_handed_over_before(orphans: usize) -> bool {
+/// Whether it hands over a subkey's revocation, after which a thief's unattached revocations have come.
+fn is_handed_over_before(unattached: usize) -> bool {
     let net = Network::new();
     let (phone, thief) = (&net.teams[10][4], &net.teams[1][4]);
     let app = net.enroll(phone, Role::Subkey);
     let carrier = device(&net, &net.teams[0][4], &[app.enrollment(), net.revoke(phone, &app)]);
     give(
         &carrier,
-        &Vec::from_iter((0..orphans).map(|_| net.revoke(thief, &net.enroll(thief, Role::Subkey)))),
+        &Vec::from_iter((0..unattached).map(|_| net.revoke(thief, &net.enroll(thief, Role::Subkey)))),
     );
     let peer = device(&net, &net.teams[21][4], &[app.enrollment(), net.depose(0)]);
     assert_eq!(dock(&carrier, &peer)[1].outcome, Outcome::Refused);
@@ -87,7 +87,7 @@ fn is_handed_over_before(orphans: usize) -> bool {
 
 /// As many as a stolen admin can leave on every device without their enrollments.
 #[test]
-fn also_if_a_thiefs_orphans_have_come_since() {
+fn also_if_a_thiefs_unattached_revocations_have_come_since() {
     assert!(is_handed_over_before(5120));
 }
 
@@ -190,12 +190,14 @@ fn a_refused_peer_that_names_keys_and_hands_over_none_is_asked_no_more() {
     let victim = device(&net, &net.teams[21][4], &[net.depose(0)]);
     let channel = channel_of(&net.teams[0][0], Side::Listener);
     let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
-    let (names, mut call) =
-        (Message::LastWords(LastWords::Names(named)), Call::over(channel, Side::Listener, &victim));
+    let (names, mut call) = (
+        Message::FinalRevocations(FinalRevocations::Names(named)),
+        Call::over(channel, Side::Listener, &victim),
+    );
     call.say(vec![names; 5]).listen();
-    call.say([Message::LastWords(LastWords::Revocations(file::encode(&revocations).into()))]).listen();
-    let asks =
-        |said: &Message| matches!(said, Message::LastWords(LastWords::Want(keys)) if !keys.0.is_empty());
+    call.say([Message::FinalRevocations(FinalRevocations::Revocations(file::encode(&revocations).into()))])
+        .listen();
+    let asks = |said: &Message| matches!(said, Message::FinalRevocations(FinalRevocations::Want(keys)) if !keys.0.is_empty());
     assert_eq!((call.count_heard(asks), count_held(&victim, &revocations)), (1, 0));
 }
 
@@ -210,11 +212,11 @@ fn a_forged_revocation_among_the_further_ones_ends_the_hearing() {
         let channel = channel_of(&net.teams[0][0], Side::Listener);
         let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
         let first = if is_forged { &forged[..] } else { revocations[0].bytes() };
-        let sent =
-            [first, revocations[1].bytes()].map(|fact| LastWords::Revocations(file::encode([fact]).into()));
+        let sent = [first, revocations[1].bytes()]
+            .map(|fact| FinalRevocations::Revocations(file::encode([fact]).into()));
         let mut call = Call::over(channel, Side::Listener, &victim);
-        call.say([Message::LastWords(LastWords::Names(named))]).listen();
-        call.say(sent.map(Message::LastWords)).listen();
+        call.say([Message::FinalRevocations(FinalRevocations::Names(named))]).listen();
+        call.say(sent.map(Message::FinalRevocations)).listen();
         assert_eq!(is_revoked(&victim, stolen[1]), !is_forged);
     }
 }

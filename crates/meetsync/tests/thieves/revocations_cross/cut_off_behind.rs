@@ -5,12 +5,12 @@ use std::time::Duration;
 use itertools::iproduct;
 use meetsync::Side;
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{LastWords, Message};
+use meetsync::meeting::wire::{FinalRevocations, Message};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::count_held;
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, channel_of, last_words};
+use crate::by_hand::{Call, channel_of, final_revocations};
 use crate::support::{complete, device, dock, says_yes};
 
 /// Each phone has so many apps. The apps are revoked, and then their phone.
@@ -56,7 +56,8 @@ fn a_revocation_that_leaves_the_named_key_trusted_buys_no_bytes() {
     };
     let named = tablets.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
     let sent = file::encode(tablets.iter().map(look_alike).collect::<Vec<_>>());
-    let turn = [LastWords::Names(named), LastWords::Revocations(sent.into())].map(Message::LastWords);
+    let turn = [FinalRevocations::Names(named), FinalRevocations::Revocations(sent.into())]
+        .map(Message::FinalRevocations);
     let channel = channel_of(&net.teams[0][0], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, &victim);
     for _ in 0..120 {
@@ -92,7 +93,7 @@ fn only_a_new_revocation_buys_a_refused_peer_time() {
     let net = Network::new();
     let (victim, news) = (device(&net, &net.teams[21][4], &[net.depose(0)]), net.depose(4));
     let mut call = Call::new(&net.teams[0][0], Side::Listener, &victim);
-    call.say([last_words(&news)]).listen();
+    call.say([final_revocations(&news)]).listen();
     net.clock.advance(Duration::from_secs(5));
     call.listen();
     assert!(call.session.time_left() <= Duration::from_secs(5));

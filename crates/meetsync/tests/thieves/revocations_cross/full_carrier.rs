@@ -88,7 +88,7 @@ fn so_does_a_carrier_that_cannot_read_its_store() {
     });
 }
 
-/// More stored ones than the first names of the last words have room for (bug 610).
+/// More stored ones than the first names of the final revocations have room for (bug 610).
 #[test]
 fn they_reach_a_refuser_also_behind_thousands_of_stored_ones() {
     let net = Network::new();

@@ -89,7 +89,7 @@ fn the_longest_revocations_cross_bit_by_bit_or_in_one_unhurried_meeting() {
 }
 
 #[test]
-fn a_flood_in_the_store_does_not_hold_up_those_at_home() {
+fn a_flood_in_the_store_does_not_hold_up_those_in_wal() {
     both_ways(|order| {
         let net = Network::new();
         let (history, waiting) = lost(&net, &net.teams[1][0], Role::Device, 40);

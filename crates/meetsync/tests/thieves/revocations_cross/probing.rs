@@ -21,7 +21,7 @@ fn probe(device: &Member) -> Message {
 
 pub fn want_mark(device: &Member) -> Message {
     let sponsor = subtree_of(device).up_to(device.chain.len());
-    let mark = address::mark_id(&sponsor, Role::Device, &device.key());
+    let mark = address::marker_id(&sponsor, Role::Device, &device.key());
     Message::Want { id: 0, step: Step::Rest, items: List(vec![mark.short().to_be_bytes()]) }
 }
 

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
-use meetsync::store::address::{Tier, mark_id};
+use meetsync::store::address::{Tier, marker_id};
 use meetsync::store::sums::{Sketch, Sum};
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::link::{both_ways, meet};
@@ -112,7 +112,7 @@ const FOOLED_CELLS: usize = 4;
 fn cells_of_mark(member: &Member) -> Vec<u8> {
     let mut sketch = Sketch::empty(FOOLED_CELLS);
     let chain = member.subtree();
-    sketch.insert(&mark_id(&chain[..chain.len() - 1], Role::Device, &member.key()));
+    sketch.insert(&marker_id(&chain[..chain.len() - 1], Role::Device, &member.key()));
     sketch.to_bytes()
 }
 

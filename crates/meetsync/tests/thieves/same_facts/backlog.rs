@@ -66,7 +66,7 @@ fn a_sum_does_not_cost_a_read_for_each_subtree_that_waits_for_maintenance() {
     let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (facts, revocations) = puppets(&net, SUBTREES);
     drop(net.device_on(disk.clone(), &net.teams[21][4], &facts));
-    // The test kit's home is smaller than a device's, and so are its shares of the reserve.
+    // The test kit's write-ahead log is smaller than a device's, and so are its shares of the reserve.
     let victim =
         net.restart(disk.clone(), &net.teams[21][4], Settings { caps: Default::default(), ..settings() });
     disk.leave_free(settings().disk_reserve_bytes - 1);
@@ -91,7 +91,7 @@ fn the_manifest_stays_small_and_a_restart_loses_none_of_the_subtrees_that_wait()
     let victim = net.device_on(disk.clone(), owner, &[&live[..], &cut_off].concat());
     live.push(net.revoke(thief, &key));
     victim.add_facts(&live[live.len() - 1..]).unwrap();
-    while !victim.trust().unwrap().view().has_all_marks() {
+    while !victim.trust().unwrap().view().has_all_markers() {
         victim.maintain().unwrap();
     }
     let manifest_bytes = disk.open("manifest").unwrap().size().unwrap();
@@ -124,7 +124,7 @@ fn a_snapshot_that_is_taken_before_a_key_has_all_its_marks_catches_a_device_up()
     witness.release_memory().unwrap();
     drop(witness);
     let witness = net.restart(disk, owner, settings());
-    assert!(!witness.trust().unwrap().view().has_all_marks());
+    assert!(!witness.trust().unwrap().view().has_all_markers());
 
     let snapshot = Arc::new(MemoryDisk::default());
     witness.snapshot(&*snapshot).unwrap();

@@ -193,7 +193,7 @@ fn a_roots_revocation_is_sent_also_from_within_a_notice_in_a_full_subtree() {
 
     let mut call = Call::new(&taker, Side::Listener, &giver);
     let declined = Message::Ack { messages: 0, failed: List(vec![]), full: List(vec![subtree_of(&thief)]) };
-    let mark = address::mark_id(&Subtree::default(), Role::Admin, &stolen.key()).short().to_be_bytes();
+    let mark = address::marker_id(&Subtree::default(), Role::Admin, &stolen.key()).short().to_be_bytes();
     call.say([declined, Message::Want { id: 0, step: Step::Rest, items: List(vec![mark]) }]).listen();
     assert_eq!(call.count_heard(is_facts), 1);
 }

@@ -1,7 +1,7 @@
 //! What a leader asks, and when it stops, as a follower that is played by hand sees it.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message, OrphanMessage};
+use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message, UnattachedMessage};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::{Counts, Sketch};
 use meetsync::{Fault, Report, Settings, Side};
@@ -54,19 +54,19 @@ pub fn follow(call: &mut Call, most: usize, answer: impl Fn(&Ask) -> Message) {
             Some(Message::Facts(_) | Message::Probe(_)) => {
                 Message::Ack { messages: 1, failed: List(vec![]), full: List(vec![]) }
             }
-            Some(Message::Orphans(OrphanMessage::Names { .. })) => return swap_no_orphans(call),
+            Some(Message::Unattached(UnattachedMessage::Names { .. })) => return swap_no_unattached(call),
             _ => continue,
         };
         call.say([reply]).listen();
     }
 }
 
-/// Answers a round of orphans, which follows the leader's last question, and strikes it from what was heard.
-fn swap_no_orphans(call: &mut Call) {
+/// Answers a round of unattached revocations, which follows the leader's last question, and strikes it from what was heard.
+fn swap_no_unattached(call: &mut Call) {
     let (signers, keys, chosen, further) = Default::default();
-    let names = OrphanMessage::Names { signers, keys, chosen, further };
-    call.say([names, OrphanMessage::Done { is_disk_full: false }].map(Message::Orphans)).listen();
-    call.heard.retain(|message| !matches!(message, Message::Orphans(_)));
+    let names = UnattachedMessage::Names { signers, keys, chosen, further };
+    call.say([names, UnattachedMessage::Done { is_disk_full: false }].map(Message::Unattached)).listen();
+    call.heard.retain(|message| !matches!(message, Message::Unattached(_)));
 }
 
 #[test]

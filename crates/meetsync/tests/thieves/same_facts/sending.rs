@@ -244,7 +244,7 @@ fn one_teams_revocations_go_ahead_of_the_other_teams_facts() {
         lost.iter().map(|device| (device.enrollment(), net.revoke(admin, device))).unzip();
     let ordinary = net.filler_in(5..24, 300);
     let mut call = leading(&net, &[&enrollments[..], &revocations, &ordinary].concat());
-    let marks = lost.iter().map(|device| address::mark_id(&subtree_of(admin), Role::Device, &device.key()));
+    let marks = lost.iter().map(|device| address::marker_id(&subtree_of(admin), Role::Device, &device.key()));
     let items = marks.chain(ordinary.iter().map(Fact::id)).map(|id| id.short().to_be_bytes()).collect();
     call.say([Message::Want { id: 0, step: Step::Rest, items }]).listen().heard.retain(is_facts);
 

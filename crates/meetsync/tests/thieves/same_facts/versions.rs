@@ -7,7 +7,7 @@ use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, OUTDATED, assert_ended_because, channel_of, last_words, outdated, raw};
+use crate::by_hand::{Call, OUTDATED, assert_ended_because, channel_of, final_revocations, outdated, raw};
 
 /// One release cannot be both ends, so each device meets the other's key on a channel that offers only a later
 /// version, and gets the other's very messages.
@@ -50,7 +50,7 @@ fn a_peer_from_before_release_0_2_0_only_swaps_revocations() {
             (Vec::from_iter((5..20).map(|team| net.depose(team))), net.filler_in(0..3, 5));
         let device = net.device(&net.teams[20][4], &thefts);
         let mut call = outdated(&net.teams[21][4], side, &device, features);
-        call.say([raw(&ordinary), last_words(&net.depose(3))]).listen();
+        call.say([raw(&ordinary), final_revocations(&net.depose(3))]).listen();
         let [Message::Announcement(_), latest @ .., Message::Refuse { listening: true, .. }] =
             &call.heard[..]
         else {
@@ -78,7 +78,7 @@ fn repeated_meetings_with_release_0_1_0_bring_it_every_revocation() {
     let admin = &net.teams[3][0];
     let lost = Vec::from_iter((0..500).map(|_| net.enroll(admin, Role::Device)));
     let mut unsent = Vec::from_iter(lost.iter().map(|member| net.revoke(admin, member)));
-    // The last hundred are orphans.
+    // The last hundred are unattached revocations.
     let enrollments = Vec::from_iter(lost[..400].iter().map(Member::enrollment));
     let device = net.device(&net.teams[20][4], &[enrollments, unsent.clone()].concat());
     for _ in 0..50 {

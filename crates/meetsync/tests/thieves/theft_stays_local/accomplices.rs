@@ -48,7 +48,7 @@ fn a_revocation_takes_no_cut_off_enrollment_along() {
         };
         std::iter::repeat_with(guarded).take(3000).flatten().collect()
     };
-    // The tablet's room for orphans, of 271 bytes each, and not one enrollment.
+    // The tablet's room for unattached revocations, of 271 bytes each, and not one enrollment.
     assert_bounded_and_harmless(junk, 256 * 271..=256 * 271);
 }
 

@@ -9,7 +9,7 @@ use meetsync::{Error, Outcome, Side, Staleness};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, raw, tell};
+use crate::by_hand::{Call, assert_ended_because, channel_of, final_revocations, raw, tell};
 use crate::same_facts::leading::facts_heard;
 
 fn forged(fact: &Fact) -> Fact {
@@ -87,7 +87,7 @@ fn a_revoked_admin_hands_over_its_own_devices_revocation_however_many_came_later
     net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
     assert!(is_revoked(&honest, lost));
 
-    // The announcement may have carried it, so the last words are looked at too.
+    // The announcement may have carried it, so the final revocations are looked at too.
     let mut call = Call::new(&net.teams[20][4], Side::Listener, &deposed);
     call.say([Message::Refuse { revocation: Default::default(), listening: true }]).listen();
     let is_of_lost = |bytes: &[u8]| Fact::decode(bytes).unwrap().revoked_key() == Some(lost.key());
@@ -95,11 +95,11 @@ fn a_revoked_admin_hands_over_its_own_devices_revocation_however_many_came_later
 }
 
 #[test]
-fn what_a_refused_peer_says_besides_does_not_cost_it_its_last_words() {
+fn what_a_refused_peer_says_besides_does_not_cost_it_its_final_revocations() {
     let net = Network::new();
     let (victim, news) = (net.device(&net.teams[20][4], &[net.depose(3)]), [net.depose(4)]);
     let mut flight = vec![raw(&net.filler(1)); 10];
-    flight.push(last_words(&news[0]));
+    flight.push(final_revocations(&news[0]));
     tell(&net.teams[3][0], &victim, vec![flight]);
     assert_eq!(count_held(&victim, &news), 1);
 }
@@ -155,7 +155,7 @@ fn not_one_more_message_of_facts_is_taken_from_a_peer_that_has_just_been_revoked
 }
 
 #[test]
-fn last_words_go_only_to_a_trusted_peer_that_listens() {
+fn final_revocations_go_only_to_a_trusted_peer_that_listens() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[net.depose(3)]);
     for (team, listening, words) in [(4, true, 1), (4, false, 0), (3, true, 0)] {
@@ -166,18 +166,18 @@ fn last_words_go_only_to_a_trusted_peer_that_listens() {
 }
 
 #[test]
-fn the_first_last_words_of_a_peer_revoked_midway_count_however_large_the_later_ones() {
+fn the_first_final_revocations_of_a_peer_revoked_midway_count_however_large_the_later_ones() {
     let net = Network::new();
     let (victim, news) = (net.device(&net.teams[20][4], &[]), [net.depose(4)]);
     let mut call = Call::new(&net.teams[3][0], Side::Listener, &victim);
     give(&victim, &[net.depose(3)]);
     let large = vec![Message::Revocation(vec![0; 150_000].into()); 8];
-    call.listen().say([last_words(&news[0])].into_iter().chain(large)).listen();
+    call.listen().say([final_revocations(&news[0])].into_iter().chain(large)).listen();
     assert_eq!(count_held(&victim, &news), 1);
 }
 
 #[test]
-fn a_revoked_admins_own_revocations_leave_room_for_the_latest_in_its_last_words() {
+fn a_revoked_admins_own_revocations_leave_room_for_the_latest_in_its_final_revocations() {
     let net = Network::new();
     // More than the announcement has room for.
     let (admin, news) = (&net.teams[3][0], (4..16).map(|team| net.depose(team)).collect::<Vec<_>>());

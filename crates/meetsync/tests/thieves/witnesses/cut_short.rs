@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Message, NewsMessage};
-use meetsync::store::address::{Tier, mark_id};
+use meetsync::store::address::{Tier, marker_id};
 use meetsync::store::sums::{Sketch, Sum};
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::link::{both_ways, sessions};
@@ -56,7 +56,7 @@ fn a_thief_can_make_the_carriers_sketch_without_any_revocation() {
     let revocations: Vec<Fact> = net.teams[..8].iter().map(|team| net.revoke(&team[0], &team[5])).collect();
     let mut forged = sketch_of(device(&net, &net.teams[20][4], &[]));
     for team in &net.teams[..8] {
-        forged.insert(&mark_id(&team[0].subtree(), Role::Device, &team[5].key()));
+        forged.insert(&marker_id(&team[0].subtree(), Role::Device, &team[5].key()));
     }
     assert_eq!(forged.to_bytes(), sketch_of(device(&net, &net.teams[20][4], &revocations)).to_bytes());
 }

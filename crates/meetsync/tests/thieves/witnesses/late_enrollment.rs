@@ -8,13 +8,13 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::support::{assert_no_yes, complete, device};
 
-/// They use up a device's room for the orphans that `signer` signs, so that a further one stays behind.
+/// They use up a device's room for the unattached revocations that `signer` signs, so that a further one stays behind.
 fn crowd(net: &Network, signer: &Member) -> Vec<Fact> {
     (0..256).map(|_| net.revoke(signer, &net.enroll(signer, Role::Subkey))).collect()
 }
 
-/// A round of orphans follows, so the meeting does not show that both have the same revoked keys.
-fn meet_with_an_orphan(net: &Network, witness: &Device, depot: &Device) {
+/// A round of unattached revocations follows, so the meeting does not show that both have the same revoked keys.
+fn meet_with_an_unattached(net: &Network, witness: &Device, depot: &Device) {
     let signer = &net.teams[9][4];
     give(witness, &[net.revoke(signer, &net.enroll(signer, Role::Subkey))]);
     complete(witness, depot);
@@ -135,7 +135,7 @@ fn a_late_admins_conflict_does_not_bring_an_older_roster_back() {
 fn a_new_key_is_refused_by_name_until_the_next_meeting_and_silences_no_team() {
     let net = Network::new();
     let [witness, depot] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
-    meet_with_an_orphan(&net, &witness, &depot);
+    meet_with_an_unattached(&net, &witness, &depot);
     let new = net.admin(&net.root, "r0");
     give(&depot, &[new.enrollment()]);
     let why = Staleness::EnrolledSince { key: new.key() };
@@ -152,7 +152,7 @@ fn a_handover_of_a_key_that_the_last_meeting_showed_stops_no_answer() {
     let (admin, successor) = (&net.teams[0][0], net.admin(&net.root, "r0"));
     let history = [successor.enrollment(), net.roster(admin, 1, &net.teams[0])];
     let [witness, depot] = [20, 22].map(|team| device(&net, &net.teams[team][4], &history));
-    meet_with_an_orphan(&net, &witness, &depot);
+    meet_with_an_unattached(&net, &witness, &depot);
     let (secret, scope) = (admin.secret.clone(), admin.scope.clone());
     let again = net.enroll_key(&successor, secret, Role::Admin, scope, Default::default());
     give(&depot, &[again.enrollment(), net.roster(&again, 1, &net.teams[0])]);
@@ -170,7 +170,7 @@ fn roster_after_many_admins(late: impl Fn(&Network) -> Vec<Fact>) -> Result<Opti
     history
         .extend([(1, 6), (2, 5), (2, 4)].map(|(version, size)| net.roster(&team[0], version, &team[..size])));
     let [witness, depot] = [20, 21].map(|number| device(&net, &net.teams[number][4], &history));
-    meet_with_an_orphan(&net, &witness, &depot);
+    meet_with_an_unattached(&net, &witness, &depot);
     give(&depot, &late(&net));
     Ok(depot.roster(&team[0].scope)?.map(|roster| roster.version))
 }
@@ -289,7 +289,7 @@ fn a_new_key_gets_a_yes_at_once_if_the_last_meeting_showed_the_same_revoked_keys
 fn but_none_on_the_word_of_a_witness_that_had_no_room_for_its_revocation() {
     both_ways(|order| {
         let (theft, disk, mut settings) = (Theft::new(), FaultyDisk::default(), settings());
-        settings.caps.home_bytes = 1;
+        settings.caps.wal_bytes = 1;
         let platform = Platform { disk: std::sync::Arc::new(disk.clone()), ..theft.net.platform() };
         let witness = open_caught_up(platform, &theft.net.root, theft.net.teams[20][4].identity(), settings);
         give(&witness, &theft.net.enrollments());

@@ -168,13 +168,13 @@ fn a_peer_whose_revocation_came_to_a_full_disk_behind_300_gives_no_yes() {
     assert_no_yes(&tablet, &net.teams[0][4]);
 }
 
-/// The refuser's home has no room either, and keeps only the key's name.
+/// The refuser's write-ahead log has no room either, and keeps only the key's name.
 fn assert_no_yes_after_refusal_for_a_name(net: &Network, refuser: &Member) {
     both_ways(|order| {
         let (tablet, disk) = (fresh_tablet(net, &[]), Arc::<FaultyDisk>::default());
         drop(net.device_on(disk.clone(), refuser, &[]));
         let mut settings = meetsync_testkit::network::settings();
-        settings.caps.home_bytes = 0;
+        settings.caps.wal_bytes = 0;
         let depot = net.restart(disk.clone(), refuser, settings);
         disk.fill_up();
         depot.add_facts(&[net.revoke(&net.teams[0][0], &net.teams[0][4])]).ok();

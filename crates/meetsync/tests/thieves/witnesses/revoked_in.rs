@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use meetsync::fact::{Body, Role};
-use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, Offer, RevokedIn, WireSpan};
+use meetsync::meeting::wire::{Bound, List, MarkerMessage, Message, Offer, RevokedIn, WireSpan};
 use meetsync::store::address::{self, Tier};
 use meetsync::{Allowances, Device, Error, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, outdated, raw, subtree_of};
+use crate::by_hand::{Call, assert_ended_because, channel_of, final_revocations, outdated, raw, subtree_of};
 
 fn tight_device(net: &Network) -> Device {
     let allowances = Allowances { device_bytes: 1000, team_bytes: 200_000, ..Default::default() };
@@ -104,12 +104,12 @@ fn a_peer_that_fills_up_later_is_given_the_account_again() {
 fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
     let net = Network::new();
     let (peer, device) = (&net.teams[3][3], tight_device(&net));
-    let ask = MarkMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()));
+    let ask = MarkerMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()));
     for (flight, why) in [
-        (vec![MarkMessage::Listed(List::default())], "out of turn"),
-        (vec![MarkMessage::Parts(List(vec![(Bound::after(&[], &[1]), [0; 16]); 2]))], "out of turn"),
+        (vec![MarkerMessage::Listed(List::default())], "out of turn"),
+        (vec![MarkerMessage::Parts(List(vec![(Bound::after(&[], &[1]), [0; 16]); 2]))], "out of turn"),
         (vec![ask; 17], "out of turn"),
-        (vec![MarkMessage::Want(List(vec![[0; 8]; 257]))], "too many marks"),
+        (vec![MarkerMessage::Want(List(vec![[0; 8]; 257]))], "too many marks"),
     ] {
         let mut call = call(peer, &device);
         call.say(flight.into_iter().map(Message::Marks));
@@ -124,7 +124,7 @@ fn so_does_a_second_question_by_a_peer_that_has_not_offered_several() {
     let channel = channel_of(&net.teams[3][3], Side::Listener).offering(offer);
     let mut call = Call::over(channel, Side::Listener, &tight_device(&net));
     call.say([Message::RevokedIn(RevokedIn::default())]);
-    call.say(vec![Message::Marks(MarkMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()))); 2]);
+    call.say(vec![Message::Marks(MarkerMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()))); 2]);
     assert_ended_because(call.session.finish(), "out of turn");
 }
 
@@ -142,7 +142,7 @@ fn a_full_carrier_from_before_the_release_is_no_witness_and_hands_over_revocatio
             Message::Ack { messages: 0, failed: List::default(), full: full() },
             Message::Agreed { span, vouches: true },
         ]);
-        call.listen().say([Message::Finished, last_words(&net.revoke(admin, tablet))]).listen();
+        call.listen().say([Message::Finished, final_revocations(&net.revoke(admin, tablet))]).listen();
         let report = call.session.finish();
         assert_eq!((report.outcome, report.witnessed), (Outcome::Refused, false));
         assert!(is_revoked(&device, tablet));

@@ -15,7 +15,7 @@ impl Device {
         self.check_process()?;
         // Read before the store, so that a revocation which is stored meanwhile is found in either.
         let ahead = self.0.ledger.ahead();
-        let unstored = self.0.ledger.doubts().with(ahead.keys());
+        let unstored = self.0.ledger.unstored_revocations().with(ahead.keys());
         if unstored.is_on(&[*key]) {
             return Ok(true);
         }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
-use super::news::{News, Sending, place_of_orphan};
+use super::news::{News, Sending, place_of_unattached};
 use super::pieces::{self, Unfinished};
 use super::{Heard, packing, sealing};
 use crate::device::{Device, Error};
@@ -25,9 +25,9 @@ const WHOLE_AFTER_DOUBLINGS: [u32; 2] = [4, 8];
 const ENOUGH_OVERHEARD: u32 = 2;
 /// The timers for news that are shared down the tree, besides those of the store's list.
 const SHARED_NEWS: usize = 256;
-const SHARED_ORPHANS: usize = 64;
+const SHARED_UNATTACHED: usize = 64;
 /// Anyone can make up unattached revocations, so together they get at most one turn in this many.
-const TURNS_PER_ORPHAN: u64 = 8;
+const TURNS_PER_UNATTACHED: u64 = 8;
 /// How often a timer may restart after an outage. Without a limit, a modem that drops idle connections would keep the
 /// radio busy for ever.
 const MAX_RESTARTS: u32 = 4;
@@ -40,7 +40,7 @@ pub struct Broadcast {
     device: Device,
     max_bytes: usize,
     turn: u64,
-    /// One for each of the [recently revoked](View::recently_revoked) keys, the `news` and the `orphans`. A key joins those
+    /// One for each of the [recently revoked](View::recently_revoked) keys, the `news` and the `unattached`. A key joins those
     /// lists only once, so no replay starts a timer, and no thief can push out another's. Also one for each
     /// key whose revocation the store could not take.
     timers: HashMap<Key, Timer>,
@@ -48,11 +48,11 @@ pub struct Broadcast {
     /// old network that list has room for only a few of one team's keys.
     news: News,
     /// The same for keys that have no live enrollment here.
-    orphans: News,
+    unattached: News,
     /// The first turn that may go to an unattached revocation.
-    turn_of_orphans: u64,
+    turn_of_unattached: u64,
     served: Served,
-    served_orphans: Served,
+    served_unattached: Served,
     /// While the store cannot be read: how often each of the write-ahead log's revocations has been sent, and its next
     /// turn.
     unjudged: HashMap<Key, (u32, u64)>,
@@ -68,9 +68,9 @@ struct Served(HashMap<Subtree, u64>);
 
 struct Timer {
     first_subtree: Subtree,
-    is_orphan: bool,
+    is_unattached: bool,
     /// A key that is cut off joins the list of unattached revocations only once.
-    was_orphan: bool,
+    was_unattached: bool,
     substitute: Option<Vec<u8>>,
     doublings: u32,
     /// The turn at which the timer is due, or `None` once it has stopped.
@@ -104,10 +104,10 @@ impl Device {
             turn: 0,
             timers: HashMap::new(),
             news: News::new(SHARED_NEWS),
-            orphans: News::new(SHARED_ORPHANS),
-            turn_of_orphans: 0,
+            unattached: News::new(SHARED_UNATTACHED),
+            turn_of_unattached: 0,
             served: Served::default(),
-            served_orphans: Served::default(),
+            served_unattached: Served::default(),
             unjudged: HashMap::new(),
             unsent: VecDeque::new(),
             unfinished: Unfinished::default(),
@@ -128,7 +128,7 @@ impl Broadcast {
             return Ok(None);
         }
         match self.next_from_store() {
-            Err(error @ Error::Disk(_)) => self.next_from_home()?.map(Some).ok_or(error),
+            Err(error @ Error::Disk(_)) => self.next_from_wal()?.map(Some).ok_or(error),
             next => next,
         }
     }
@@ -146,8 +146,8 @@ impl Broadcast {
     }
 
     /// The short forms name an enrollment, so without the store a revocation goes whole.
-    fn next_from_home(&mut self) -> Result<Option<Vec<u8>>, Error> {
-        let latest = self.device.latest_at_home();
+    fn next_from_wal(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        let latest = self.device.latest_in_wal();
         let keyed = latest.iter().filter_map(|fact| Some((fact.revoked_key()?, fact))).collect_vec();
         self.unjudged.retain(|key, _| keyed.iter().any(|(there, _)| there == key));
         self.turn += 1;
@@ -164,10 +164,10 @@ impl Broadcast {
     fn next_from_store(&mut self) -> Result<Option<Vec<u8>>, Error> {
         let view = self.device.trust()?.view().clone();
         self.read_news(&view, &[])?;
-        for news in [&mut self.news, &mut self.orphans] {
+        for news in [&mut self.news, &mut self.unattached] {
             news.trim(|key| self.timers.get(key).map_or(Sending::NotYet, Timer::sending));
         }
-        let news = self.news.keys().chain(self.orphans.keys());
+        let news = self.news.keys().chain(self.unattached.keys());
         let unstored = self.device.unapplied_members(&view);
         let recent = view.recently_revoked()?.into_iter().chain(news).chain(unstored).unique().collect_vec();
         self.follow(&view, &recent, false)?;
@@ -184,12 +184,12 @@ impl Broadcast {
         {
             if timer.overheard >= Some(timer.enough_overheard) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
-            } else if !timer.is_orphan && !view.is_enrolled(&key)? {
-                match place_of_orphan(&view, &key)?.filter(|_| !timer.was_orphan) {
+            } else if !timer.is_unattached && !view.is_enrolled(&key)? {
+                match place_of_unattached(&view, &key)?.filter(|_| !timer.was_unattached) {
                     Some(place) => {
                         timer.first_subtree = place.clone();
-                        (timer.is_orphan, timer.was_orphan) = (true, true);
-                        self.orphans.places.insert(0, place);
+                        (timer.is_unattached, timer.was_unattached) = (true, true);
+                        self.unattached.places.insert(0, place);
                     }
                     None => (timer.due, timer.awaits_enrollment) = (None, true),
                 }
@@ -198,9 +198,9 @@ impl Broadcast {
                 if timer.unsent.is_empty() {
                     timer.back_off(self.turn, &mut self.random);
                 }
-                if timer.is_orphan {
-                    self.turn_of_orphans = self.turn + TURNS_PER_ORPHAN;
-                    self.served_orphans.note(&timer.first_subtree, self.turn);
+                if timer.is_unattached {
+                    self.turn_of_unattached = self.turn + TURNS_PER_UNATTACHED;
+                    self.served_unattached.note(&timer.first_subtree, self.turn);
                 }
                 self.served.note(&timer.first_subtree, self.turn);
                 return self.device.seal_datagram(&bytes);
@@ -231,7 +231,7 @@ impl Broadcast {
         let recent = view.recently_revoked()?;
         self.read_news(view, &recent)?;
         // Most of these were sent long ago.
-        self.orphans.trim(|_| Sending::Repeating);
+        self.unattached.trim(|_| Sending::Repeating);
         let mut placed = Vec::new();
         for key in &recent {
             placed.push((*key, view.first_subtree(key)?.unwrap_or_default()));
@@ -241,7 +241,7 @@ impl Broadcast {
         let in_turn = in_fair_order(placed, 1, |(_, chain)| (chain, 1));
         let listed = in_turn.into_iter().map(|(key, _)| key).collect_vec();
         // Only the first of a list are repeated, so each list counts its own places.
-        let lists = [listed, self.news.keys().collect(), self.orphans.keys().collect()];
+        let lists = [listed, self.news.keys().collect(), self.unattached.keys().collect()];
         lists.iter().try_for_each(|keys| self.follow(view, keys, true))
     }
 
@@ -250,18 +250,22 @@ impl Broadcast {
         let place = |key: &Key| if listed.contains(key) { Ok(None) } else { view.first_subtree(key) };
         self.news.read(view.latest_member_revocations()?, place)?;
         // A key may have been enrolled since.
-        let place = |key: &Key| place_of_orphan(view, key);
-        self.orphans.places = self.orphans.keys().map(|key| place(&key)).flatten_ok().try_collect()?;
-        Ok(self.orphans.read(view.latest_revocations()?, place)?)
+        let place = |key: &Key| place_of_unattached(view, key);
+        self.unattached.places = self.unattached.keys().map(|key| place(&key)).flatten_ok().try_collect()?;
+        Ok(self.unattached.read(view.latest_revocations()?, place)?)
     }
 
     /// Starts a timer for each key that is new in `recent`, has a new substitute, or has got a live enrollment.
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
-            let of_orphan = self.orphans.places.iter().find(|place| place.last() == Some(key)).cloned();
-            let is_orphan = of_orphan.is_some();
-            if self.timers.get(key).is_some_and(|it| it.substitute == substitute && it.is_orphan == is_orphan)
+            let of_unattached =
+                self.unattached.places.iter().find(|place| place.last() == Some(key)).cloned();
+            let is_unattached = of_unattached.is_some();
+            if self
+                .timers
+                .get(key)
+                .is_some_and(|it| it.substitute == substitute && it.is_unattached == is_unattached)
             {
                 continue;
             }
@@ -270,14 +274,14 @@ impl Broadcast {
             let place = if is_old { place } else { 0 };
             let (doublings, due) = (DOUBLINGS.min(place), self.turn + 1 + u64::from(place));
             let first_subtree =
-                of_orphan.or(view.first_subtree(key)?).unwrap_or_else(|| Subtree::from_iter([*key]));
-            let was_orphan = is_orphan || self.timers.get(key).is_some_and(|it| it.was_orphan);
+                of_unattached.or(view.first_subtree(key)?).unwrap_or_else(|| Subtree::from_iter([*key]));
+            let was_unattached = is_unattached || self.timers.get(key).is_some_and(|it| it.was_unattached);
             self.timers.insert(
                 *key,
                 Timer {
                     first_subtree,
-                    is_orphan,
-                    was_orphan,
+                    is_unattached,
+                    was_unattached,
                     substitute,
                     doublings,
                     due: Some(due),
@@ -301,7 +305,7 @@ impl Broadcast {
             self.timers.retain(|key, _| recent.contains(key));
             let places = self.timers.values().map(|timer| &timer.first_subtree);
             let in_use: HashSet<_> = places.flat_map(|it| (1..=it.len()).map(|depth| &it[..depth])).collect();
-            for served in [&mut self.served, &mut self.served_orphans] {
+            for served in [&mut self.served, &mut self.served_unattached] {
                 served.0.retain(|subtree, _| in_use.contains(&subtree[..]));
             }
         }
@@ -312,12 +316,13 @@ impl Broadcast {
     fn next_due(&self, recent: &[Key]) -> Option<Key> {
         let is_due = |timer: &&Timer| timer.due.is_some_and(|due| due <= self.turn);
         let due = || recent.iter().filter_map(|key| self.timers.get(key)).filter(is_due);
-        let places = |are_orphans| {
-            due().filter(move |timer| timer.is_orphan == are_orphans).map(|timer| &timer.first_subtree)
+        let places = |are_unattached| {
+            due().filter(move |timer| timer.is_unattached == are_unattached).map(|timer| &timer.first_subtree)
         };
-        let may_be_orphan = self.turn_of_orphans <= self.turn;
-        let orphan = may_be_orphan.then(|| self.served_orphans.first_in_turn(places(true))).flatten();
-        self.served.first_in_turn(places(false).chain(&orphan))?.last().copied()
+        let may_be_unattached = self.turn_of_unattached <= self.turn;
+        let unattached_revocation =
+            may_be_unattached.then(|| self.served_unattached.first_in_turn(places(true))).flatten();
+        self.served.first_in_turn(places(false).chain(&unattached_revocation))?.last().copied()
     }
 }
 
@@ -378,7 +383,7 @@ impl Timer {
     /// Whether to send the whole revocation instead of a short form. An unattached revocation goes whole the first
     /// time, and so does that of a key with several known enrollments. The first time is never left out.
     fn goes_whole(&self, view: &View, key: &Key, max_bytes: usize) -> Result<bool, Error> {
-        Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
+        Ok(if self.is_unattached || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
         } else if self.owes_whole {
             // A revocation that needs pieces waits for the next repeat. Otherwise, after a start, news would wait four

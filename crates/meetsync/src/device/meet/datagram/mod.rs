@@ -91,9 +91,9 @@ impl Device {
 
     /// The places of the unattached revocations among the latest revocations, of which it reads more than a QR code
     /// holds.
-    pub(crate) fn latest_orphans(view: &View) -> store::Result<Vec<Subtree>> {
+    pub(crate) fn latest_unattached(view: &View) -> store::Result<Vec<Subtree>> {
         let keys = view.latest_revocations()?.take(16).filter_map_ok(|record| record.fact.revoked_key());
-        keys.map(|key| news::place_of_orphan(view, &key?)).flatten_ok().collect()
+        keys.map(|key| news::place_of_unattached(view, &key?)).flatten_ok().collect()
     }
 
     /// The best form of the revocation that fits one datagram, if any does.
@@ -167,7 +167,7 @@ impl Device {
         let heard = match trust.revocation(&key)? {
             None if trust.looks_trusted(&key)? => self.hear_first(key, revocation.clone())?,
             None if trust.standing(&key)? == Standing::CutOff => {
-                self.hear_orphan(key, &revocation, trust.looks_trusted(&revocation.author())?)?
+                self.hear_unattached(key, &revocation, trust.looks_trusted(&revocation.author())?)?
             }
             None => Heard::UnknownKey,
             Some(stored) => {
@@ -198,10 +198,10 @@ impl Device {
 
     /// Takes the revocation of a cut-off key, since a second sponsor can bring that key back, as in a handover. A
     /// signer that is not trusted may be a revoked thief, and gets only the room that it would get by calling.
-    fn hear_orphan(&self, key: Key, revocation: &Fact, is_signer_trusted: bool) -> Result<Heard, Error> {
+    fn hear_unattached(&self, key: Key, revocation: &Fact, is_signer_trusted: bool) -> Result<Heard, Error> {
         let (ledger, facts) = (&self.0.ledger, std::slice::from_ref(revocation));
         let taken = match is_signer_trusted {
-            true => ledger.take_orphans(facts, &|| {})?,
+            true => ledger.take_unattached(facts, &|| {})?,
             false => ledger.take_revocations_of_cut_off(facts, &|| {})?,
         };
         match self.trust()?.revocation(&key)? {

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use crate::fact::{Key, Proof, Role};
-use crate::ingest::is_orphan_to_offer;
+use crate::ingest::is_unattached_to_offer;
 use crate::store::{Record, Result, Subtree, View, in_fair_order};
 
 /// If more revocations than this come within one turn, the earlier ones have only their places in the store's list.
@@ -78,9 +78,9 @@ impl News {
 ///
 /// The key has a place whoever signed, since a revoked admin's honest revocations cannot be told from her thief's. A
 /// revocation that a refused thief has planted has no place, just as no meeting offers it.
-pub fn place_of_orphan(view: &View, key: &Key) -> Result<Option<Subtree>> {
+pub fn place_of_unattached(view: &View, key: &Key) -> Result<Option<Subtree>> {
     let is_subkey = view.has_more_enrollments_than(key, 0)? && !view.may_be_member(key)?;
-    if is_subkey || !is_orphan_to_offer(view, key)? {
+    if is_subkey || !is_unattached_to_offer(view, key)? {
         return Ok(None);
     }
     if let Some(place) = view.first_subtree(key)? {

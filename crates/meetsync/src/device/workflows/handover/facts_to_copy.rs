@@ -8,8 +8,8 @@ use itertools::Itertools;
 
 use crate::Error;
 use crate::device::workflows::earlier_keys;
+use crate::fact::key_history::KeyHistory;
 use crate::fact::limits::{MAX_ENROLLMENT_BYTES, USUAL_REVOCATION_BYTES};
-use crate::fact::word::Word;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, RosterEdit, Scope};
 use crate::store::{Listing, Position, Subtree};
 use crate::trust::{Grant, Trust};
@@ -159,7 +159,7 @@ impl FactsToCopy {
     }
 
     fn collect_moves(&mut self, trust: &Trust, chain: &Subtree) -> Result<(), Error> {
-        for kind in Word::KINDS {
+        for kind in KeyHistory::KINDS {
             for found in trust.view().facts_of_kind(chain, kind)? {
                 let (at, fact) = found?;
                 let key = earlier_keys::new_key_in(fact.body());

@@ -8,8 +8,8 @@ mod chains;
 mod consent;
 mod facts_to_copy;
 mod following;
+mod late_key_histories;
 mod late_rosters;
-mod late_words;
 mod plan;
 
 use std::collections::{BTreeSet, HashSet};

@@ -189,11 +189,11 @@ impl Leader {
     fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {
         // Probe a sponsor with several large parts of markers, since those that matter may be in any of them. An honest
         // backlog has that many markers of subkeys in every region, so those count only under a single sponsor.
-        let has_marks =
-            |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
+        let has_markers =
+            |task: &Task| task.is_urgent() || (task.tier().holds_markers() && address::is_own(&task.span));
         // Where a sketch has failed, the estimates may have been made to look small.
         let may_be_heavy = |task: &Task| task.size.is_large || !task.is_small() || task.failures > 0;
-        let heavy = tasks.iter().filter(|task| has_marks(task) && may_be_heavy(task));
+        let heavy = tasks.iter().filter(|task| has_markers(task) && may_be_heavy(task));
         let busiest_subtree =
             heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
         self.actions

@@ -125,7 +125,7 @@ impl Pipeline {
         }
     }
 
-    /// Gives the home the revocations among all that has arrived, as far as it can still be unpacked.
+    /// Gives the write-ahead log the revocations among all that has arrived, as far as it can still be unpacked.
     fn keep_revocations(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {
         loop {
             let revocations = state.take_uncommitted_revocations();

@@ -21,7 +21,7 @@ use super::stream::{PackedRun, RunPlan};
 use crate::Caps;
 use crate::fact::{Fact, Key, file};
 use crate::ingest::{Batch, Delivery};
-use crate::meeting::message::{LastWords, Message, OrphanMessage};
+use crate::meeting::message::{FinalRevocations, Message, UnattachedMessage};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Generation;
 use jobs::Pace;
@@ -241,8 +241,8 @@ impl Pipeline {
                     continue;
                 }
                 Message::Revocation(bytes) => vec![&bytes[..]],
-                Message::Orphans(OrphanMessage::Revocations { facts, .. })
-                | Message::LastWords(LastWords::Revocations(facts)) => {
+                Message::Unattached(UnattachedMessage::Revocations { facts, .. })
+                | Message::FinalRevocations(FinalRevocations::Revocations(facts)) => {
                     file::entries(facts).flatten().collect()
                 }
                 _ => continue,

@@ -95,23 +95,23 @@ impl StreamedSpans {
         let mut listed = Vec::from_iter(previous.map(Listed::Held));
         let (mut taken, mut room) = (0, COST_PER_PACKED_BYTE * bytes);
         let most = groups.min(bytes.div_ceil(BYTES_PER_ITEM as usize));
-        let are_marks = Tier::of(&span.start).holds_marks();
+        let are_markers = Tier::of(&span.start).holds_markers();
         let is_sent = |item| peer.was_sent(item) || self.sent_otherwise.contains(&item);
         let rest = self.newest.walk(&span, caps.streamed_slice, |at, cost| {
-            let item = if are_marks { ItemRef::Mark(at) } else { ItemRef::Fact(at) };
+            let item = if are_markers { ItemRef::Mark(at) } else { ItemRef::Fact(at) };
             if is_sent(item) {
                 listed.pop_if(|last| matches!(last, Listed::Held(_)));
-                listed.extend((!are_marks).then_some(Listed::Held(at)));
+                listed.extend((!are_markers).then_some(Listed::Held(at)));
             } else if taken == most || room == 0 {
                 return false;
             } else {
                 (taken, room) = (taken + 1, room.saturating_sub(cost.into()));
-                listed.push(if are_marks { Listed::Mark(at) } else { Listed::Fact(at) });
+                listed.push(if are_markers { Listed::Mark(at) } else { Listed::Fact(at) });
             }
             true
         })?;
         let (previous, goes_on) =
-            (listed.last().filter(|_| !are_marks).map(|last| last.at()), rest.is_some());
+            (listed.last().filter(|_| !are_markers).map(|last| last.at()), rest.is_some());
         self.waiting.extend(rest.map(|span| (serial, Waiting { span, previous, has_had_turn: true })));
         let plan = RunPlan { listed, groups: taken, unsent: self.newest.positions.clone() };
         Ok(Turn::Run { plan, subtree: address::subtree_around(&span), goes_on })

@@ -45,7 +45,7 @@ fn holdings(facts: u64, revoked: &[u8]) -> Holdings {
             .map(|number| [KEY, Key([*number; 32])].into_iter().collect())
             .collect(),
         unstored: Vec::new(),
-        orphans: Vec::new(),
+        unattached: Vec::new(),
         decisions: Default::default(),
         is_stale: false,
         marks: Marks { count: revoked.len() as u64, digest },

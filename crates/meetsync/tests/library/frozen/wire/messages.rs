@@ -85,7 +85,7 @@ fn messages_are_still_written_and_read_in_the_same_way() {
 #[test]
 fn no_message_or_value_in_one_has_been_added() {
     let frozen = frozen("messages");
-    let with_feature_bits = [super::orphans::NUMBER, super::last_words::NUMBER];
+    let with_feature_bits = [super::unattached::NUMBER, super::final_revocations::NUMBER];
     for number in (0..variants::<Message>(&[])).filter(|number| !with_feature_bits.contains(number)) {
         assert!(frozen.values().any(|bytes| bytes[0] == number), "message {number} has no fixture");
     }

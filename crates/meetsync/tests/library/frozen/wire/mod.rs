@@ -5,15 +5,15 @@
 //! If a test here fails, the change would part this release from those in the field. What `docs/protocol.md` lists
 //! under "What this implementation chooses" can change without any of them failing.
 
-mod last_words;
+mod final_revocations;
 mod messages;
 mod old_peer;
 mod opening;
-mod orphans;
 mod packed;
 mod recorded;
 mod revoked_in;
 mod sums;
+mod unattached;
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -35,7 +35,7 @@ const RELEASE_0_2_0: Release = Release { file: "meetings-0.2.0.json", gets_full_
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Story {
     Same,
-    /// Each side has subkeys, a revocation and an orphan that the other lacks.
+    /// Each side has subkeys, a revocation and an unattached revocation that the other lacks.
     Differing,
     /// A tablet has more subkeys than this side has room for, and a revoked one.
     FullHere,

@@ -1,7 +1,7 @@
 //! Some optional messages. The bytes follow `docs/protocol.md`.
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, NewsMessage, RevokedIn, WireSpan};
+use meetsync::meeting::wire::{Bound, List, MarkerMessage, Message, NewsMessage, RevokedIn, WireSpan};
 
 #[test]
 fn it_is_still_written_and_read_in_the_same_way() {
@@ -18,11 +18,11 @@ fn so_is_the_search_of_marks() {
     let marks = || List(vec![*b"one mark"]);
     let parts = List(vec![(Bound::after(&[2, 5], &[2, 6]), *b"sixteen of bytes")]);
     for (message, bytes) in [
-        (MarkMessage::Ask(WireSpan::of(&(vec![2, 5]..vec![2, 7]))), &[68, 0, 2, 2, 5, 1, 1, 7][..]),
-        (MarkMessage::Listed(marks()), b"\x44\x01\x01one mark"),
-        (MarkMessage::Parts(parts), b"\x44\x02\x01\x01\x01\x06sixteen of bytes"),
-        (MarkMessage::Want(marks()), b"\x44\x03\x01one mark"),
-        (MarkMessage::Through(200), &[68, 4, 200]),
+        (MarkerMessage::Ask(WireSpan::of(&(vec![2, 5]..vec![2, 7]))), &[68, 0, 2, 2, 5, 1, 1, 7][..]),
+        (MarkerMessage::Listed(marks()), b"\x44\x01\x01one mark"),
+        (MarkerMessage::Parts(parts), b"\x44\x02\x01\x01\x01\x06sixteen of bytes"),
+        (MarkerMessage::Want(marks()), b"\x44\x03\x01one mark"),
+        (MarkerMessage::Through(200), &[68, 4, 200]),
     ] {
         assert_eq!(Message::Marks(message).to_bytes().unwrap(), bytes);
         assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
@@ -35,7 +35,7 @@ fn so_are_the_names_of_the_latest_items() {
     for (message, bytes) in [
         (NewsMessage::Names(items()), b"\x49\x00\x01one item"),
         (NewsMessage::RevokedBelow(items()), b"\x49\x02\x01one item"),
-        (NewsMessage::Orphans(items()), b"\x49\x03\x01one item"),
+        (NewsMessage::Unattached(items()), b"\x49\x03\x01one item"),
         (NewsMessage::Want(items()), b"\x49\x01\x01one item"),
     ] {
         assert_eq!(Message::News(message).to_bytes().unwrap(), bytes);

@@ -75,7 +75,7 @@ fn so_does_a_full_disk_that_copies_on_write() {
 }
 
 #[test]
-fn and_one_that_filled_while_the_log_followed_the_home() {
+fn and_one_that_filled_while_the_log_followed_the_wal() {
     let net = Network::new();
     let (enrollments, revocations) = revoked_devices(&net, 20);
     let tablet = Tablet::new(&net, &net.teams[20][4], &enrollments, settings()).mended();
@@ -160,7 +160,7 @@ fn a_start_gets_past_a_bad_sector_of_the_manifest() {
 }
 
 #[test]
-fn harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record() {
+fn harm_to_both_files_of_the_wal_stops_no_answer_if_the_log_has_the_record() {
     let net = Network::new();
     let (tablet, stored) = with_revocations(&net);
     tablet.store.fill_up();
@@ -174,15 +174,15 @@ fn harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record() {
 }
 
 #[test]
-fn no_stored_record_of_the_home_stands_in_for_one_that_the_log_lacks() {
+fn no_stored_record_of_the_wal_stands_in_for_one_that_the_log_lacks() {
     let net = Network::new();
     let (tablet, thief) = (with_revocations(&net).0, &net.teams[1][3]);
     tablet.store.fill_up();
     tablet.copy.leave_free(0);
-    let only_at_home = [net.root.revoke(thief)];
-    give(&tablet.device, &only_at_home);
+    let only_in_wal = [net.root.revoke(thief)];
+    give(&tablet.device, &only_in_wal);
     let (name, _) = file_on(&tablet.copy, "home-");
-    let at = super::support::find(&tablet.store.image()[&name], only_at_home[0].bytes());
+    let at = super::support::find(&tablet.store.image()[&name], only_in_wal[0].bytes());
     tablet.store.corrupt(&name, |bytes| bytes[at] ^= 1);
     tablet.copy.remove(&name).unwrap();
     [&tablet.store, &tablet.copy].into_iter().for_each(FaultyDisk::make_room);

@@ -13,8 +13,8 @@ use meetsync_testkit::{FaultyDisk, Network};
 use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
 
 const SECTOR: usize = 4096;
-/// In a card, the key follows the length of its fact.
-const CARD_KEY: usize = 2;
+/// In a signer summary, the key follows the length of its fact.
+const SUMMARY_KEY: usize = 2;
 
 /// A depot, and the rosters and subkeys of another team's admin, which it alone holds. They lie far from the
 /// enrollments that they refer to. With `in_new_file`, they lie in a later file too.
@@ -57,7 +57,7 @@ fn a_lost_sector_costs_no_fact_that_refers_to_it() {
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
 }
 
-/// So no record after the damage can be read until the cards are back. The simulator found this.
+/// So no record after the damage can be read until the signer summaries are back. The simulator found this.
 #[test]
 fn nor_does_damage_to_all_that_lies_before_them() {
     let net = Network::new();
@@ -82,7 +82,7 @@ fn nor_does_a_file_that_is_lost_or_cut_short() {
     }
 }
 
-/// Until the index is flushed, their cards have no spares on disk.
+/// Until the index is flushed, their signer summaries have no spares on disk.
 #[test]
 fn nor_does_a_lost_sector_among_the_newest_records() {
     let net = Network::new();
@@ -99,11 +99,11 @@ fn a_repair_leaves_two_copies_of_what_others_refer_to() {
     let member = net.teams[1][3].enrollment();
     for (bits, loses_index_between) in itertools::iproduct!([1, BEYOND_CORRECTION], [false, true]) {
         let (mut tablet, facts) = depot(&net, false);
-        let card = find(&tablet.log(), member.bytes()) + member.bytes().len();
-        for at in [card - 100, card + CARD_KEY, card + CARD_KEY + 1] {
+        let summary = find(&tablet.log(), member.bytes()) + member.bytes().len();
+        for at in [summary - 100, summary + SUMMARY_KEY, summary + SUMMARY_KEY + 1] {
             tablet.flip(at, bits);
             let (mended, held) = held_after_repair(tablet, &facts);
-            assert_eq!(held, facts.len(), "bits {bits}, {at} of {card}, {loses_index_between}");
+            assert_eq!(held, facts.len(), "bits {bits}, {at} of {summary}, {loses_index_between}");
             tablet = mended;
             if loses_index_between {
                 tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
@@ -267,7 +267,7 @@ fn nor_does_a_disk_that_fills_up_or_loses_power_at_any_write_while_a_lost_file_i
 
 /// The files are from before a wipe, when the enrollments came in another order. Their spares belong to another log.
 #[test]
-fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card() {
+fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_signer_summary() {
     let net = Network::new();
     let earlier = Tablet::empty(&net, &net.teams[20][4], settings());
     let (members, above): (Vec<Fact>, Vec<Fact>) =
@@ -292,7 +292,7 @@ fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card() {
 }
 
 #[test]
-fn nor_do_its_card_files_if_the_index_is_lost() {
+fn nor_do_its_signer_summary_files_if_the_index_is_lost() {
     let net = Network::new();
     let earlier = Tablet::empty(&net, &net.teams[20][4], settings());
     let (members, above): (Vec<Fact>, Vec<Fact>) =
@@ -351,7 +351,7 @@ fn nor_after_a_kill_or_a_power_loss_at_any_step_of_a_flush_a_merge_or_the_repair
 }
 
 #[test]
-fn nor_does_the_loss_of_every_copy_of_a_card() {
+fn nor_does_the_loss_of_every_copy_of_a_signer_summary() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, false);
     lose_sector_with(&tablet, &net.teams[1][0].enrollment());
@@ -360,7 +360,7 @@ fn nor_does_the_loss_of_every_copy_of_a_card() {
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
 }
 
-fn lose_every_copy_of_the_cards_near(tablet: &Tablet, fact: &Fact) {
+fn lose_every_copy_of_the_signer_summaries_near(tablet: &Tablet, fact: &Fact) {
     lose_sector_with(tablet, fact);
     let copies = [tablet.files("index-"), tablet.files("cards-")].concat();
     copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
@@ -370,7 +370,7 @@ fn lose_every_copy_of_the_cards_near(tablet: &Tablet, fact: &Fact) {
 fn nor_if_the_enrollments_come_back_one_at_a_time_and_in_any_order() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, true);
-    lose_every_copy_of_the_cards_near(&tablet, &net.teams[1][3].enrollment());
+    lose_every_copy_of_the_signer_summaries_near(&tablet, &net.teams[1][3].enrollment());
     let mut tablet = tablet.mended();
     assert!(count_held(&tablet.device, &facts) < facts.len());
     for enrollment in net.enrollments().iter().rev() {
@@ -382,7 +382,10 @@ fn nor_if_the_enrollments_come_back_one_at_a_time_and_in_any_order() {
     }
     maintain(&tablet.device);
     assert_eq!(count_held(&tablet.device, &facts), facts.len());
-    assert!(!tablet.restart().device.ledger().take_back_remnants().unwrap(), "it would search at each start");
+    assert!(
+        !tablet.restart().device.ledger().take_back_undecodable().unwrap(),
+        "it would search at each start"
+    );
 }
 
 /// A roster may list keys of other teams, and leave out some of its own.
@@ -394,7 +397,7 @@ fn nor_if_a_roster_lists_only_some_of_the_lost_keys_and_the_search_is_interrupte
     let some = |step| members.iter().step_by(step).cloned().collect::<Vec<_>>();
     facts.extend((2..5).map(|step| net.roster(&net.teams[1][0], 50 + step as u64, &some(step))));
     give(&tablet.device, &facts);
-    lose_every_copy_of_the_cards_near(&tablet, &net.teams[1][0].enrollment());
+    lose_every_copy_of_the_signer_summaries_near(&tablet, &net.teams[1][0].enrollment());
     let mut tablet = tablet.mended();
     tablet.device.add_facts(&net.enrollments()).unwrap();
     let before = tablet.store.image();
@@ -428,7 +431,7 @@ fn assert_an_honest_roster_comes_back(junk: usize, rosters: usize) {
     let honest = [net.roster(admin, 1, &lost[..2])];
     give(&tablet.device, &thiefs.collect_vec());
     give(&tablet.device, &honest);
-    lose_every_copy_of_the_cards_near(&tablet, &enrollments[4]);
+    lose_every_copy_of_the_signer_summaries_near(&tablet, &enrollments[4]);
     let tablet = tablet.mended();
     give(&tablet.device, &(0..junk).map(|_| net.enroll(thief, Role::Device).enrollment()).collect_vec());
     give(&tablet.device, &enrollments);
@@ -452,7 +455,7 @@ fn a_thief_cannot_use_up_the_search_with_rosters() {
 
 /// With a whole file gone there are too many enrollments to try each choice among them.
 #[test]
-fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards() {
+fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_signer_summaries() {
     let net = Network::new();
     let (tablet, mut facts) = depot(&net, true);
     let from_each_team: Vec<_> = net.teams.iter().map(|team| team[1].clone()).collect();
@@ -463,14 +466,14 @@ fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards() {
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
 }
 
-fn lose_the_first_file_and_every_copy_of_its_cards(tablet: &Tablet) {
+fn lose_the_first_file_and_every_copy_of_its_signer_summaries(tablet: &Tablet) {
     let copies = [tablet.files("index-"), tablet.files("cards-"), vec![LOG.into()]].concat();
     copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
 }
 
 /// They take 5 MB, and each run lasts for one call of maintenance.
 #[test]
-fn nor_if_the_remnants_are_many_and_the_runs_short() {
+fn nor_if_the_undecodable_records_are_many_and_the_runs_short() {
     let net = Network::new();
     let (tablet, mut facts) = depot(&net, true);
     let members: Vec<_> = net.teams.iter().flatten().take(64).cloned().collect();
@@ -479,11 +482,11 @@ fn nor_if_the_remnants_are_many_and_the_runs_short() {
         itertools::iproduct!(authors, 100..450).map(|(by, version)| net.roster(by, version, &members)),
     );
     give(&tablet.device, &facts);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let mut tablet = tablet.mended();
     tablet.device.add_facts(&net.enrollments()).unwrap();
     let mut runs = 0;
-    while tablet.device.ledger().take_back_remnants().unwrap() {
+    while tablet.device.ledger().take_back_undecodable().unwrap() {
         (tablet, runs) = (tablet.restart(), runs + 1);
         assert!(runs < 20, "it starts over");
     }
@@ -494,7 +497,7 @@ fn nor_if_the_remnants_are_many_and_the_runs_short() {
 fn nor_if_another_repair_comes_between_the_enrollments_and_the_search() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, true);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     tablet.device.add_facts(&net.enrollments()).unwrap();
     tablet.store.remove("manifest").unwrap();
@@ -503,7 +506,7 @@ fn nor_if_another_repair_comes_between_the_enrollments_and_the_search() {
 
 /// That member's enrollment is sound, but waits for a sponsor that does not come back.
 #[test]
-fn nor_if_a_member_whose_card_is_left_is_not_enrolled_now() {
+fn nor_if_a_member_whose_signer_summary_is_left_is_not_enrolled_now() {
     let net = Network::new();
     let sponsor = net.enroll(&net.root, Role::Admin);
     let tablet = Tablet::new(&net, &net.teams[20][4], &[sponsor.enrollment()], settings());
@@ -516,18 +519,18 @@ fn nor_if_a_member_whose_card_is_left_is_not_enrolled_now() {
     let copies = |file: &Vec<u8>| file.windows(32).filter(|it| *it == member.key().0).count();
     let in_log: usize = tablet.files("facts-").iter().map(|name| copies(&tablet.store.image()[name])).sum();
     assert_eq!(in_log, 2, "the roster does not refer to that card");
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     assert_eq!(held_after_repair(tablet, &roster).1, 1);
 }
 
 #[test]
-fn nor_if_a_roster_has_no_member_with_a_card() {
+fn nor_if_a_roster_has_no_member_with_a_signer_summary() {
     let net = Network::new();
     let (tablet, _) = depot(&net, true);
     let (admin, stranger) = (&net.teams[1][0], net.enroll(&net.root, Role::Device));
     let rosters = [net.roster(admin, 60, &[]), net.roster(admin, 61, &[stranger])];
     give(&tablet.device, &rosters);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     assert_eq!(held_after_repair(tablet, &rosters).1, 2);
 }
 
@@ -539,7 +542,7 @@ fn nor_if_a_compaction_is_asked_for_before_the_enrollments_are_back_or_before_th
     let stolen = net.enroll(&net.root, Role::Device);
     let subkey = net.enroll(&stolen, Role::Subkey);
     give(&tablet.device, &[stolen.enrollment(), subkey.enrollment(), net.root.revoke(&stolen)]);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     let early = tablet.device.compact(&mut |_, _| {});
     tablet.device.add_facts(&net.enrollments()).unwrap();
@@ -560,7 +563,7 @@ fn nor_if_their_subtree_is_over_its_allowance() {
     let team = &net.teams[1];
     let rosters = (1..=200).map(|version| net.roster(&team[0], version, team)).collect_vec();
     give(&tablet.device, &rosters);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     assert_eq!(tablet.device.pending_facts().unwrap().count(), 0, "they refer to nothing");
     assert_eq!(held_after_repair(tablet, &rosters).1, rosters.len());
@@ -572,13 +575,13 @@ fn nor_if_they_are_cut_off() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, true);
     give(&tablet.device, &[net.root.revoke(&net.teams[1][0])]);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
 }
 
 /// A thief can plant such a record, with good checksums. The first round forges nothing, and shows that it is found.
 #[test]
-fn a_remnant_with_a_false_signature_is_not_taken() {
+fn an_undecodable_record_with_a_false_signature_is_not_taken() {
     /// Behind the flags and the nonce.
     const FACT_CHECKSUM: usize = 5;
     let net = Network::new();
@@ -600,7 +603,7 @@ fn a_remnant_with_a_false_signature_is_not_taken() {
             bytes[FACT_CHECKSUM..][..4].copy_from_slice(&crc32fast::hash(&forged).to_le_bytes());
             *checksum = crc32fast::hash(&[&record.at.to_le_bytes(), &*bytes].concat()).to_le_bytes();
         });
-        lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+        lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
         // This audits it too, which verifies every record.
         assert_eq!(held_after_repair(tablet, &roster).1, usize::from(bit == 0));
     }
@@ -619,7 +622,7 @@ fn no_answer_comes_from_an_older_roster_before_the_search() {
     let (team, peer) = (&net.teams[1], net.device(&net.root, &facts[..1]));
     let scope = facts[0].as_roster().unwrap().team.clone();
     give(&tablet.device, &[net.roster(&team[0], 51, &team[..2])]);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
     end_the_gap(&tablet);
@@ -637,7 +640,7 @@ fn outlasts_a_full_subtree(compacts: bool) -> bool {
     tablet.device.release_memory().unwrap();
     let roster = [net.roster(&net.teams[2][0], 1, &net.teams[1])];
     give(&tablet.device, &roster);
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     let (admin, thief) = (&net.teams[1][0], net.enroll(&net.teams[1][0], Role::Admin));
     let junk = (0..200).map(|_| net.enroll(&thief, Role::Device).enrollment()).collect_vec();
@@ -654,7 +657,7 @@ fn outlasts_a_full_subtree(compacts: bool) -> bool {
 }
 
 #[test]
-fn control_a_remnant_outlasts_a_full_subtree() {
+fn control_an_undecodable_record_outlasts_a_full_subtree() {
     assert!(outlasts_a_full_subtree(false));
 }
 
@@ -669,7 +672,7 @@ fn nor_before_a_later_search() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, true);
     let (team, peer) = (&net.teams[1], net.device(&net.root, &facts[..1]));
-    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    lose_the_first_file_and_every_copy_of_its_signer_summaries(&tablet);
     let tablet = tablet.mended();
     let without = Tablet::empty(&net, &net.root, settings());
     (0..2).for_each(|_| dock(&tablet.device, &without.device));
@@ -680,15 +683,15 @@ fn nor_before_a_later_search() {
     assert!(roster.lists(&team[0].key()) && roster.version == 50, "it answers from the older roster");
 }
 
-/// A depot with remnants that has just caught up, and whose maintenance has not run since. `harm` gets a lost card's place.
+/// A depot with undecodable records that has just caught up, and whose maintenance has not run since. `harm` gets a lost signer summary's place.
 fn answer_after_catching_up(
     net: &Network,
     harm: impl Fn(&Tablet, usize),
 ) -> (Tablet<'_>, Result<bool, Error>) {
     let (tablet, _) = depot(net, false);
     let (lost, peer) = (net.teams[1][1].enrollment(), net.device(&net.root, &[]));
-    let at = find(&tablet.log(), lost.bytes()) + lost.bytes().len() + CARD_KEY;
-    lose_every_copy_of_the_cards_near(&tablet, &lost);
+    let at = find(&tablet.log(), lost.bytes()) + lost.bytes().len() + SUMMARY_KEY;
+    lose_every_copy_of_the_signer_summaries_near(&tablet, &lost);
     let tablet = tablet.mended();
     (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
     harm(&tablet, at);
@@ -697,7 +700,7 @@ fn answer_after_catching_up(
 }
 
 #[test]
-fn a_disk_that_is_too_full_for_the_remnants_stops_answers_only_until_it_has_room() {
+fn a_disk_that_is_too_full_for_the_undecodable_records_stops_answers_only_until_it_has_room() {
     let net = Network::new();
     let (tablet, answer) = answer_after_catching_up(&net, |tablet, _| tablet.store.fill_up());
     assert!(matches!(answer, Err(Error::Disk(_))), "{answer:?}");
@@ -709,7 +712,7 @@ fn a_disk_that_is_too_full_for_the_remnants_stops_answers_only_until_it_has_room
 
 /// The repair has given that sector up, and the enrollment is back.
 #[test]
-fn a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read() {
+fn a_compaction_ends_the_wait_for_a_lost_signer_summary_that_cannot_be_read() {
     let net = Network::new();
     let (tablet, answer) = answer_after_catching_up(&net, |tablet, at| tablet.store.spoil(LOG, at));
     assert!(answer.is_ok() || tablet.device.compact(&mut |_, _| {}).is_ok(), "nothing cures it");

@@ -151,7 +151,7 @@ pub fn facts_that_forge(
     let body_at = |record: usize| record + RECORD_HEADER_BYTES + HEADER_BYTES;
     let last_at = body_at(third_at) + LAST_BODY_BYTES - 8;
 
-    // With the bit flipped, the second is a packed subkey, whose author's card is found among the zeros of the first.
+    // With the bit flipped, the second is a packed subkey, whose author's signer summary is found among the zeros of the first.
     let blank = [&draft_facts[1].bytes()[..HEADER_BYTES], &[0; BODY_BYTES + SIGNATURE_BYTES]].concat();
     let mut bytes = whole(&blank)[..RECORD_HEADER_BYTES + 165].to_vec();
     bytes[1] = 2;
@@ -269,27 +269,28 @@ fn nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record() {
     let honest = [net.roster(&team[0], 1, team), net.roster(&team[0], 2, team)];
     let keys = [0, 1, 2].map(|byte| Key([byte; 32]));
     let roster = thief.sign_on(0, Body::Roster(Roster::new(thief.scope.clone(), 1, keys)));
-    // The flags and the form; the card, the date and the signature; no team, version 1 and no cards; the members.
-    let planted = |to_card: usize, free: u64| {
-        let (to_card, signature) = (postcard::to_stdvec(&to_card).unwrap(), roster.signature().0);
+    // The flags and the form; the signer summary, the date and the signature; no team, version 1 and no signer summaries; the members.
+    let planted = |to_summary: usize, free: u64| {
+        let (to_summary, signature) = (postcard::to_stdvec(&to_summary).unwrap(), roster.signature().0);
         let members = (0..FREE).flat_map(|bit| keys[1 + (free >> bit & 1) as usize].0).collect::<Vec<_>>();
         let fields = [0, 1, 0, FREE as u8 + 20];
-        [&[0xa0, 3][..], &to_card, &[0; 4], &signature, &fields, &members, &[0; ZEROS]].concat()
+        [&[0xa0, 3][..], &to_summary, &[0; 4], &signature, &fields, &members, &[0; ZEROS]].concat()
     };
     let before_honest = |planted: Vec<u8>| [vec![wrapper(thief, planted)], honest.to_vec()].concat();
-    let card = find(&tablet(&net, &[]).log(), thief.enrollment().bytes()) + thief.enrollment().bytes().len();
-    let blank = planted(tablet(&net, &[]).log().len() - card, 0);
+    let summary =
+        find(&tablet(&net, &[]).log(), thief.enrollment().bytes()) + thief.enrollment().bytes().len();
+    let blank = planted(tablet(&net, &[]).log().len() - summary, 0);
     let twin = log_of_twin(&net, &[], &before_honest(blank.clone()));
     let (start, lost_end) = (find(&twin, &blank), find(&twin, honest[0].bytes()) - TRUE_HEADER_BYTES);
     let free = root_of(|free| {
-        let mut record = planted(start - card, free);
+        let mut record = planted(start - summary, free);
         record.resize(lost_end - 3 - start, 0);
         u32::from_le_bytes(checksum(start, &record, roster.bytes())) ^ u32::from(twin[lost_end]) << 24
     });
 
     let held_after = |free: u64| {
         let victim = tablet(&net, &[]);
-        victim.take_from_peer(&before_honest(planted(start - card, free)));
+        victim.take_from_peer(&before_honest(planted(start - summary, free)));
         victim.store.corrupt(LOG, |log| log[lost_end - SECTOR..lost_end].fill(0));
         count_held(&victim.mended().device, &honest)
     };

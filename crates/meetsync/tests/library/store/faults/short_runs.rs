@@ -74,7 +74,7 @@ fn outcome<'a>(tablet: Tablet<'a>, facts: &[Fact]) -> (Tablet<'a>, (usize, bool)
 fn a_kill_or_a_power_loss_at_any_step_changes_nothing_in_the_end() {
     let net = Network::new();
     let (mut tablet, facts) = without_index(&net, 200);
-    // The card files are left, and what refers to the sector needs them.
+    // The signer summary files are left, and what refers to the sector needs them.
     tablet.store.corrupt(LOG, |bytes| bytes[20_000..24_096].fill(0));
     tablet.flip(tablet.log().len() - 3000, 1);
     let before = tablet.store.image();
@@ -145,7 +145,7 @@ fn a_long_stretch_of_damage_costs_only_its_own_records_and_its_rosters_are_await
 fn no_run_has_to_read_the_whole_log() {
     let net = Network::new();
     let (mut tablet, facts) = without_index(&net, 4000);
-    // Most records take two reads or more, for their cards.
+    // Most records take two reads or more, for their signer summaries.
     let reads = 3000;
     for runs in 0.. {
         assert!(runs < 200, "it is still damaged");

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Guardians, Role, SecretKey, Signer};
-use meetsync::store::address::mark_id;
+use meetsync::store::address::marker_id;
 use meetsync::store::sums::{Sketch, Sum};
 use meetsync::transport::{Driver, DriverStep};
 use meetsync::{Device, Fault, Report, Side};
@@ -28,7 +28,7 @@ fn jamming_pair(net: &Network, sponsors: &[&Member]) -> Vec<Fact> {
         let key = net.new_key();
         for sponsor in sponsors {
             let mut sketch = Sketch::empty(480);
-            sketch.insert(&mark_id(&sponsor.subtree(), Role::Device, &key.key()));
+            sketch.insert(&marker_id(&sponsor.subtree(), Role::Device, &key.key()));
             let cells =
                 sketch.to_bytes().chunks(Sketch::CELL_BYTES).positions(|cell| cell != [0; 11]).collect_vec();
             if let Some((other, its_key)) = seen.insert(cells, (*sponsor, key.clone())) {

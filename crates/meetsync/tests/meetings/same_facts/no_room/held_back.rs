@@ -66,9 +66,9 @@ fn a_flood_of_every_kind_costs_a_meeting_only_a_few_facts() {
     }
 }
 
-/// After how many round trips of a slow link an orphan has crossed, if both devices are full of a thief's junk and hold
+/// After how many round trips of a slow link an unattached revocation has crossed, if both devices are full of a thief's junk and hold
 /// its rosters of so many members.
-fn orphan_crosses_beside(members: usize, order: fn([&Device; 2]) -> [&Device; 2]) -> f64 {
+fn unattached_crosses_beside(members: usize, order: fn([&Device; 2]) -> [&Device; 2]) -> f64 {
     let net = Network::new();
     let (thief, admin) = (&net.teams[0][0], &net.teams[9][0]);
     let listed = |version| (0..members).map(move |n| Key(FactId::of(format!("{version}/{n}").as_bytes()).0));
@@ -78,19 +78,19 @@ fn orphan_crosses_beside(members: usize, order: fn([&Device; 2]) -> [&Device; 2]
         give(node, &(0..3100).flat_map(|_| junk(&net, thief, 1)).collect::<Vec<_>>());
     }
     (0..2).for_each(|_| _ = west.meet(&carrier));
-    let orphan = net.enroll(admin, Role::Device);
-    give(&carrier, &[net.revoke(admin, &orphan)]);
+    let unattached_revocation = net.enroll(admin, Role::Device);
+    give(&carrier, &[net.revoke(admin, &unattached_revocation)]);
     let (speed, limit) =
         (Speed { byte: Duration::from_micros(100), ..Speed::STANDARD }, Duration::from_secs(60));
-    let has_crossed = || is_revoked(&west, &orphan);
+    let has_crossed = || is_revoked(&west, &unattached_revocation);
     let meeting = Meeting::over_radio(order([&west, &carrier]), speed, limit, &net.clock, has_crossed);
     meeting.assert_both(Outcome::Partial).reached.unwrap()
 }
 
 #[test]
-fn a_thiefs_unasked_rosters_hold_up_no_orphan() {
+fn a_thiefs_unasked_rosters_hold_up_no_unattached_revocation() {
     both_ways(|order| {
-        let [without, with] = [0, 900].map(|members| orphan_crosses_beside(members, order));
+        let [without, with] = [0, 900].map(|members| unattached_crosses_beside(members, order));
         assert!(with <= without + 1.0, "{with} round trips, not {without}");
     });
 }

@@ -80,7 +80,7 @@ fn the_wait_holds_in_a_log_that_is_shorter_than_when_it_began() {
     fill(&net, &west, tablet, DEVICE_BYTES);
     let (keys, groups) = revoked(&net, tablet, Role::Subkey, 260);
     west.ledger().deliver(&groups, || ()).unwrap();
-    // Those that had room are in the home, and the others are awaited.
+    // Those that had room are in the write-ahead log, and the others are awaited.
     for name in
         west.disk.list().unwrap().iter().filter(|name| *name == "awaited" || name.starts_with("home-"))
     {

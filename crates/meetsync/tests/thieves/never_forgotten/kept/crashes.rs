@@ -1,4 +1,4 @@
-//! Crashes alone, however many, lose nothing that the home has kept, and raise no alarm (bug 302).
+//! Crashes alone, however many, lose nothing that the write-ahead log has kept, and raise no alarm (bug 302).
 
 use fastrand::Rng;
 use itertools::Itertools;
@@ -55,7 +55,7 @@ fn answers_after_six_crashes(seed: u64, [early, late]: [usize; 2]) -> bool {
     says_yes(&tablet, &net.teams[5][3])
 }
 
-/// The home takes few writes, which the second limits aim at.
+/// The write-ahead log takes few writes, which the second limits aim at.
 #[test]
 fn crashes_in_a_row_raise_no_alarm() {
     for writes in [[90, 70], [12, 8]] {

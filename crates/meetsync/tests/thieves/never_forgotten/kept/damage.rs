@@ -1,4 +1,4 @@
-//! What the log lacks is only in the home, so one fault of its files must not take it, and two must show.
+//! What the log lacks is only in the write-ahead log, so one fault of its files must not take it, and two must show.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use crate::tablet::{ANY_ROOM, ROOM_FOR_NAMES, Room, Tablet};
 
 const SECTOR: usize = 4096;
 
-/// A full disk is handed so many that a small home has both revocations and names, and a tiny one the alarm too. `harms`
+/// A full disk is handed so many that a small write-ahead log has both revocations and names, and a tiny one the alarm too. `harms`
 /// gets one file as it is and as it was before, and gives what becomes of it in each trial.
 fn assert_no_harm_brings_a_key_back(harms: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>) {
     for scene in Tablet::with_each(ANY_ROOM) {
@@ -23,17 +23,17 @@ fn assert_no_harm_brings_a_key_back(harms: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>
         let count = if scene.room == Room::Tiny { 100 } else { 24 };
         let (keys, enrollments) = (&keys[..count], &enrollments[..count]);
         drop(scene.set_up(enrollments));
-        let (tablet, old) = (scene.start(), [0, 1].map(|folder| scene.read_home(folder)));
+        let (tablet, old) = (scene.start(), [0, 1].map(|folder| scene.read_wal(folder)));
         scene.store.fill_up();
         tablet.add_facts(&revocations[..count]).ok();
         drop(tablet);
         scene.store.make_room();
         let (store, copy) = (scene.store.image(), scene.copy.image());
-        for (folder, now) in [0, 1].map(|folder| (folder, scene.read_home(folder))) {
+        for (folder, now) in [0, 1].map(|folder| (folder, scene.read_wal(folder))) {
             for (trial, harmed) in harms(&now, &old[folder]).into_iter().enumerate() {
                 scene.store.restore(store.clone());
                 scene.copy.restore(copy.clone());
-                scene.harm_home(folder, |bytes| bytes.clone_from(&harmed));
+                scene.harm_wal(folder, |bytes| bytes.clone_from(&harmed));
                 // What the first start has read must outlast it.
                 drop(scene.start());
                 let tablet = scene.start();
@@ -62,7 +62,7 @@ fn control_no_harm() {
 }
 
 #[test]
-fn a_flipped_bit_in_the_home_brings_no_key_back() {
+fn a_flipped_bit_in_the_wal_brings_no_key_back() {
     assert_no_harm_brings_a_key_back(|now, old| {
         let flipped = |at: usize| [&now[..at], &[now[at] ^ 1], &now[at + 1..]].concat();
         changed(now, old).step_by(151).map(flipped).collect()
@@ -87,7 +87,7 @@ fn nor_does_a_file_that_is_old_or_cut_short() {
     assert_no_harm_brings_a_key_back(|now, old| vec![old.to_vec(), now[..3000].to_vec(), Vec::new()]);
 }
 
-/// The old file has other revocations. In a small home they were in the same places.
+/// The old file has other revocations. In a small write-ahead log they were in the same places.
 #[test]
 fn nor_does_one_from_an_earlier_full_disk() {
     for folder in 0..2 {
@@ -102,11 +102,11 @@ fn nor_does_one_from_an_earlier_full_disk() {
                 tablet.add_facts(&revocations).ok();
                 drop(tablet);
                 scene.store.make_room();
-                scene.read_home(folder)
+                scene.read_wal(folder)
             };
             drop(scene.set_up(&[]));
             let (old, _) = (take_when_full(3), take_when_full(4));
-            scene.harm_home(folder, |bytes| bytes.clone_from(&old));
+            scene.harm_wal(folder, |bytes| bytes.clone_from(&old));
             scene.store.leave_free(0);
             drop(scene.start());
             scene.store.make_room();
@@ -139,27 +139,27 @@ fn a_record_that_is_damaged_in_both_files_counts_as_a_loss() {
 /// One would be corrected.
 fn flip_two_bits(scene: &Tablet, folder: usize) {
     let at = scene.place_in(folder);
-    scene.harm_home(folder, |bytes| bytes[at] ^= 0b11);
+    scene.harm_wal(folder, |bytes| bytes[at] ^= 0b11);
 }
 
 /// The second start finds the record that the first has written back.
 #[test]
 fn one_flipped_bit_in_the_only_file_costs_nothing_nor_does_another_after_a_start() {
     let scene = Tablet::new();
-    let (tablet, before) = (scene.set_up(&[]), scene.read_home(1));
+    let (tablet, before) = (scene.set_up(&[]), scene.read_wal(1));
     scene.store.fill_up();
     assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
     drop(tablet);
-    scene.remove_home(0);
+    scene.remove_wal(0);
     scene.store.leave_free(0);
-    let (store, copy, now) = (scene.store.image(), scene.copy.image(), scene.read_home(1));
+    let (store, copy, now) = (scene.store.image(), scene.copy.image(), scene.read_wal(1));
     let record = Vec::from_iter(changed(&now, &before).filter(|at| *at >= SECTOR));
     for at in record[0]..=record[record.len() - 1] {
         scene.store.restore(store.clone());
         scene.copy.restore(copy.clone());
         for bit in [at % 8, (at + 1) % 8] {
             scene.store.fail_writes_after(0, std::io::ErrorKind::Other);
-            scene.harm_home(1, |bytes| bytes[at] ^= 1 << bit);
+            scene.harm_wal(1, |bytes| bytes[at] ^= 1 << bit);
             assert!(is_revoked(&scene.start(), scene.stolen()), "bit {bit} of byte {at}");
         }
     }
@@ -172,7 +172,7 @@ fn so_does_one_in_the_only_file() {
         let tablet = scene.set_up(&[]);
         scene.store.fill_up();
         assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
-        scene.remove_home(lost);
+        scene.remove_wal(lost);
         flip_two_bits(&scene, 1 - lost);
         scene.store.make_room();
         assert!(!scene.start().status().unwrap().caught_up);
@@ -180,12 +180,12 @@ fn so_does_one_in_the_only_file() {
 }
 
 /// The stolen key's revocation is in both files and not in the log. Returns the files as they were while earlier ones
-/// waited there, since when a small home has been emptied.
+/// waited there, since when a small write-ahead log has been emptied.
 fn take_after_others(scene: &Tablet, tablet: Device) -> [Vec<u8>; 2] {
     let earlier = [2, 6].map(|team| scene.net.depose(team));
     scene.store.fill_up();
     assert_eq!(tablet.add_facts(&earlier).unwrap(), [Intake::Stored, Intake::Stored]);
-    let files = [0, 1].map(|folder| scene.read_home(folder));
+    let files = [0, 1].map(|folder| scene.read_wal(folder));
     scene.store.make_room();
     maintain(&tablet);
     scene.store.remove("reserve").ok();
@@ -201,9 +201,9 @@ fn assert_damage_shows_beside_a_file_that_is_behind(holds_earlier: bool) {
     for behind in 0..2 {
         for scene in Tablet::with_each(ROOM_FOR_NAMES) {
             drop(scene.set_up(&[]));
-            let (empty, earlier) = (scene.read_home(behind), take_after_others(&scene, scene.start()));
+            let (empty, earlier) = (scene.read_wal(behind), take_after_others(&scene, scene.start()));
             let old = if holds_earlier { &earlier[behind] } else { &empty };
-            scene.harm_home(behind, |bytes| bytes.clone_from(old));
+            scene.harm_wal(behind, |bytes| bytes.clone_from(old));
             flip_two_bits(&scene, 1 - behind);
             assert!(!scene.start().status().unwrap().caught_up, "it notices no loss");
         }
@@ -234,7 +234,7 @@ fn witnesses_cannot_make_up_for_damage_beside_a_file_that_is_behind() {
     for (behind, loses_sector) in iproduct!(0..2, [false, true]) {
         for scene in Tablet::with_each(ROOM_FOR_NAMES) {
             let earlier = take_after_others(&scene, scene.set_up(&[]));
-            scene.harm_home(behind, |bytes| bytes.clone_from(&earlier[behind]));
+            scene.harm_wal(behind, |bytes| bytes.clone_from(&earlier[behind]));
             if loses_sector {
                 lose_the_sector(&scene, 1 - behind)
             } else {
@@ -249,7 +249,7 @@ fn witnesses_cannot_make_up_for_damage_beside_a_file_that_is_behind() {
 /// The one that has the stolen key's revocation.
 fn lose_the_sector(scene: &Tablet, folder: usize) {
     let sector = scene.place_in(folder) / SECTOR;
-    scene.harm_home(folder, |bytes| bytes.chunks_mut(SECTOR).nth(sector).unwrap().fill(0));
+    scene.harm_wal(folder, |bytes| bytes.chunks_mut(SECTOR).nth(sector).unwrap().fill(0));
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn a_bad_sector_in_either_file_costs_nothing_that_waits_there() {
         let scene = Tablet::new();
         let size = take_after_others(&scene, scene.set_up(&[]))[folder].len();
         let at = [0, scene.place_in(folder), size / 2 + SECTOR, size - 1][place];
-        scene.disks()[folder].spoil(&scene.home_in(folder), at);
+        scene.disks()[folder].spoil(&scene.wal_in(folder), at);
         scene.disks().into_iter().for_each(|disk| disk.leave_free(0));
         drop(scene.start());
         scene.disks().into_iter().for_each(FaultyDisk::make_room);
@@ -272,8 +272,8 @@ fn nor_does_one_that_holds_nothing_beside_a_file_that_is_behind() {
     for (behind, sectors_on) in iproduct!(0..2, [1, 100]) {
         let scene = Tablet::new();
         let (earlier, bad) = (take_after_others(&scene, scene.set_up(&[])), 1 - behind);
-        scene.harm_home(behind, |bytes| bytes.clone_from(&earlier[behind]));
-        scene.disks()[bad].spoil(&scene.home_in(bad), scene.place_in(bad) + sectors_on * SECTOR);
+        scene.harm_wal(behind, |bytes| bytes.clone_from(&earlier[behind]));
+        scene.disks()[bad].spoil(&scene.wal_in(bad), scene.place_in(bad) + sectors_on * SECTOR);
         scene.assert_thief_stays_out(&scene.start());
     }
 }
@@ -283,9 +283,9 @@ fn nor_does_one_that_holds_nothing_beside_a_file_that_is_behind() {
 fn it_waits_for_a_bad_sector_that_has_the_only_copy() {
     for (bad, is_old) in iproduct!(0..2, [false, true]) {
         let scene = Tablet::new();
-        let (earlier, name) = (take_after_others(&scene, scene.set_up(&[])), scene.home_in(bad));
+        let (earlier, name) = (take_after_others(&scene, scene.set_up(&[])), scene.wal_in(bad));
         if is_old {
-            scene.harm_home(1 - bad, |bytes| bytes.clone_from(&earlier[1 - bad]));
+            scene.harm_wal(1 - bad, |bytes| bytes.clone_from(&earlier[1 - bad]));
         } else {
             lose_the_sector(&scene, 1 - bad);
         }
@@ -305,9 +305,9 @@ fn it_waits_for_a_bad_sector_that_has_the_only_copy() {
 fn assert_it_answers_despite_a_bad_sector(folder: usize, is_removed: bool) {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
-    scene.disks()[folder].spoil(&scene.home_in(folder), 0);
+    scene.disks()[folder].spoil(&scene.wal_in(folder), 0);
     if is_removed {
-        scene.remove_home(folder);
+        scene.remove_wal(folder);
         scene.disks()[folder].stop_failing();
     }
     let tablet = scene.start();
@@ -317,12 +317,12 @@ fn assert_it_answers_despite_a_bad_sector(folder: usize, is_removed: bool) {
 }
 
 #[test]
-fn control_removing_a_file_of_the_home_cures_its_bad_sector() {
+fn control_removing_a_file_of_the_wal_cures_its_bad_sector() {
     (0..2).for_each(|folder| assert_it_answers_despite_a_bad_sector(folder, true));
 }
 
 #[test]
-fn a_bad_sector_of_the_home_stops_no_answer() {
+fn a_bad_sector_of_the_wal_stops_no_answer() {
     assert_it_answers_despite_a_bad_sector(0, false);
 }
 
@@ -338,7 +338,7 @@ fn a_power_loss_at_any_write_raises_no_alarm() {
         let scene = Tablet::with(Room::Small);
         let earlier = take_after_others(&scene, scene.set_up(&[]));
         if let Some(behind) = behind {
-            scene.harm_home(behind, |bytes| bytes.clone_from(&earlier[behind]));
+            scene.harm_wal(behind, |bytes| bytes.clone_from(&earlier[behind]));
         }
         let (other, disk) =
             (scene.disks()[1 - crashing].image(), scene.disks()[crashing].clone().recording_crashes());
@@ -359,7 +359,7 @@ fn nor_does_one_failed_write_beside_a_file_that_is_behind() {
     for (failing, behind) in iproduct!(0..2, 0..2) {
         for step in 0.. {
             let scene = Tablet::new();
-            let (tablet, empty) = (scene.set_up(&[]), scene.read_home(behind));
+            let (tablet, empty) = (scene.set_up(&[]), scene.read_wal(behind));
             scene.store.fill_up();
             scene.disks()[failing].fail_after(step, DiskFault::Error);
             let is_acknowledged =
@@ -369,7 +369,7 @@ fn nor_does_one_failed_write_beside_a_file_that_is_behind() {
                 break;
             }
             scene.disks().into_iter().for_each(FaultyDisk::stop_failing);
-            scene.harm_home(behind, |bytes| bytes.clone_from(&empty));
+            scene.harm_wal(behind, |bytes| bytes.clone_from(&empty));
             let tablet = scene.start();
             assert!(
                 !is_acknowledged || is_revoked(&tablet, scene.stolen()),

@@ -25,7 +25,7 @@ fn and_the_loss_of_any_file_beside_the_store() {
     let scene = Tablet::new();
     scene.damaged("index-").add_facts(&scene.revocation()).unwrap();
     let beside = scene.copy.list().unwrap().into_iter().map(|name| (1, name));
-    for (folder, lost) in beside.chain([(0, scene.home_in(0))]) {
+    for (folder, lost) in beside.chain([(0, scene.wal_in(0))]) {
         let [store, copy] = scene.disks().map(FaultyDisk::durable);
         [&store, &copy][folder].remove(&lost).unwrap();
         scene.assert_thief_stays_out(&scene.start_on(store, copy));

@@ -11,7 +11,7 @@ use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::network::{give, maintain};
 
 use crate::bulk::says_yes;
-use crate::by_hand::{Call, last_words};
+use crate::by_hand::{Call, final_revocations};
 use crate::tablet::{ANY_ROOM, ROOM_FOR_NAMES, Room, Tablet};
 
 /// Its files' syncs fail once `is_failing` is set. Their writes may be lost too, but for those of the label.
@@ -151,7 +151,7 @@ fn assert_named_keys_outlast(junk_count: usize) {
         let indexes = scene.store.list().unwrap().into_iter().filter(|name| name.starts_with("index-"));
         indexes.for_each(|name| scene.store.remove(&name).unwrap());
         let (tablet, junk) = (start(), &revocations[30..30 + junk_count]);
-        Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk.iter().map(last_words));
+        Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk.iter().map(final_revocations));
         drop(tablet);
 
         let tablet = scene.start();
@@ -207,7 +207,7 @@ fn and_further_such_runs_and_the_loss_of_either_file() {
                 scene.store.make_room();
             }
             drop(scene.start());
-            scene.remove_home(lost);
+            scene.remove_wal(lost);
             let tablet = scene.start();
             maintain(&tablet);
             scene.meet_witnesses(&tablet, &enrollments[..90]);
@@ -249,7 +249,7 @@ fn harm_to_the_names_behind_the_labels_brings_no_key_back() {
     tablet.add_facts(&scene.revocation()).ok();
     drop(tablet);
 
-    (0..2).for_each(|folder| scene.harm_home(folder, |bytes| bytes[134] ^= 1));
+    (0..2).for_each(|folder| scene.harm_wal(folder, |bytes| bytes[134] ^= 1));
     scene.store.make_room();
     let tablet = scene.start();
     scene.meet_witnesses(&tablet, &[]);

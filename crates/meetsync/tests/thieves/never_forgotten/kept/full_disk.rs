@@ -67,7 +67,7 @@ fn a_thiefs_junk_pushes_no_other_revocation_out_and_stops_no_answer_outside_its_
 
         [&scene.store, &scene.copy].into_iter().for_each(FaultyDisk::make_room);
         maintain(&tablet);
-        scene.assert_revoked_or_doubted(&tablet, &keys[299]);
+        scene.assert_revoked_or_unstored(&tablet, &keys[299]);
         scene.assert_thief_stays_out(&tablet);
         assert!(keys.iter().all(|key| !says_yes(&tablet, key)));
     }
@@ -143,11 +143,11 @@ fn a_thiefs_junk_does_not_push_out_a_revocation_that_was_passed_over() {
 }
 
 #[test]
-fn the_home_takes_its_room_once_a_disk_that_was_full_at_the_start_has_some() {
+fn the_wal_takes_its_room_once_a_disk_that_was_full_at_the_start_has_some() {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
     // As after an upgrade.
-    scene.remove_home(1);
+    scene.remove_wal(1);
     scene.copy.leave_free(0);
     let tablet = scene.start();
     while tablet.maintain().is_ok_and(|worked| worked) {}
@@ -181,7 +181,7 @@ fn a_full_device_that_has_heard_its_own_admins_revocation_is_excluded_after_a_re
     assert!(is_revoked(&tablet, &net.teams[21][0]));
 }
 
-/// Were they kept as if the disk had failed, they would overflow the home of a sound device.
+/// Were they kept as if the disk had failed, they would overflow the write-ahead log of a sound device.
 #[test]
 fn revocations_before_a_malformed_end_are_not_kept() {
     for scene in Tablet::with_each(ANY_ROOM) {

@@ -9,7 +9,7 @@ use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{give, maintain};
 
 use crate::bulk::{device, dock, later_news, says_yes};
-use crate::by_hand::{Call, channel_of, last_words};
+use crate::by_hand::{Call, channel_of, final_revocations};
 use crate::tablet::{ANY_ROOM, Tablet};
 
 fn damaged(scene: &Tablet) -> Device {
@@ -26,14 +26,15 @@ fn junk(scene: &Tablet, count: usize) -> Vec<Fact> {
 fn thief_calls(scene: &Tablet, tablet: &Device, shows_chain: bool, revocations: &[Fact]) {
     let thief = &scene.net.teams[0][0];
     let chain = shows_chain.then(|| Message::Chain(file::encode(thief.identity().chain).into()));
-    Call::new(thief, Side::Listener, tablet).say(chain.into_iter().chain(revocations.iter().map(last_words)));
+    Call::new(thief, Side::Listener, tablet)
+        .say(chain.into_iter().chain(revocations.iter().map(final_revocations)));
 }
 
 /// It sends that revocation first, and does not announce it.
 fn carrier_calls(scene: &Tablet, tablet: &Device, revocation: &Fact) {
     let carrier = &scene.net.teams[20][4];
     let chain = Message::Chain(file::encode(carrier.identity().chain).into());
-    Call::new(carrier, Side::Listener, tablet).say([chain, last_words(revocation)]);
+    Call::new(carrier, Side::Listener, tablet).say([chain, final_revocations(revocation)]);
 }
 
 fn says_yes_after_the_repair(scene: &Tablet, tablet: &Device) -> bool {
@@ -206,7 +207,7 @@ fn after_a_thiefs_call_with(scene: &Tablet, count: usize) -> Device {
     indexes.for_each(|name| scene.store.remove(&name).unwrap());
     let tablet = scene.start();
     assert!(tablet.status().is_err());
-    Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk[..count].iter().map(last_words));
+    Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk[..count].iter().map(final_revocations));
     maintain(&tablet);
     scene.meet_witnesses(&tablet, &enrollments[..count]);
     tablet

@@ -26,7 +26,7 @@ fn thousands_of_subkeys_revocations_that_a_store_held_before_it_had_a_copy_outla
             .copy
             .image()
             .iter()
-            .filter(|(name, _)| !crate::tablet::is_home(name))
+            .filter(|(name, _)| !crate::tablet::is_wal(name))
             .map(|(_, all)| all.len())
             .sum::<usize>()
     };
@@ -121,7 +121,7 @@ fn a_full_second_disk_costs_no_answer_unless_its_names_overflow_and_the_store_is
 
 /// The call died before the copy had it, and the start that shows it finds the second disk full.
 #[test]
-fn a_start_that_cannot_copy_a_revocation_keeps_it_in_the_home() {
+fn a_start_that_cannot_copy_a_revocation_keeps_it_in_the_wal() {
     let scene = Tablet::new();
     drop(scene.set_up(&[scene.net.depose(3)]));
     let before = scene.copy.image();

@@ -9,11 +9,11 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use super::support::{assert_no_yes, meet, meet_thief};
 
-/// Without room in its home either, it keeps only the key's name.
+/// Without room in its write-ahead log either, it keeps only the key's name.
 fn restarted_after_a_full_disk(net: &Network, sponsor: &Member, stolen: &Member, has_room: bool) -> Device {
     let mut settings = settings();
     if !has_room {
-        settings.caps.home_bytes = 0;
+        settings.caps.wal_bytes = 0;
     }
     let (disk, member) = (Arc::<FaultyDisk>::default(), &net.teams[0][4]);
     let platform = Platform { disk: disk.clone(), ..net.platform() };

@@ -95,7 +95,7 @@ fn from_its_admins_snapshot(net: &Network, is_fresh: bool) -> Device {
 }
 
 #[test]
-fn a_snapshot_by_its_honest_admin_needs_a_fresh_key_a_second_word_or_the_operators() {
+fn a_snapshot_by_its_honest_admin_needs_a_fresh_key_an_independent_witness_or_the_operators() {
     let net = Network::new();
     let trusts_admin = |device: &Device| device.is_trusted(&net.teams[0][0].key()).is_ok_and(|yes| yes);
     let [fresh, met, declared] =

@@ -22,7 +22,7 @@ fn a_fresh_key_that_repeats_what_the_thief_told_it() {
 }
 
 #[test]
-fn it_is_no_second_word_about_the_thief_after_a_restart_either_until_it_has_had_one_itself() {
+fn it_is_no_independent_witness_about_the_thief_after_a_restart_either_until_it_has_had_one_itself() {
     let net = Network::new();
     let (stolen, wiped) = (&net.teams[2][5], net.new_device(&net.teams[10][4]));
     let (platform, member) = (net.platform(), &net.teams[21][4]);
@@ -79,7 +79,7 @@ fn nor_is_a_device_from_the_thiefs_snapshot_whichever_one_file_it_loses() {
 }
 
 #[test]
-fn nor_is_one_that_has_no_seal_and_cannot_read_its_sources() {
+fn nor_is_one_that_has_no_stamp_and_cannot_read_its_sources() {
     let net = Network::new();
     let (stolen, relay) = (&net.teams[2][5], &net.teams[21][4]);
     for is_fresh in [true, false] {

@@ -65,7 +65,7 @@ fn two_devices_from_an_old_snapshot() {
     assert_no_yes(&a, &net.teams[2][5]);
 }
 
-/// As below, but the witness has ended the wait for a second word.
+/// As below, but the witness has ended the wait for an independent witness.
 #[test]
 fn a_thief_that_brings_its_own_enrollment_after_the_devices_own_admin() {
     let net = Network::new();

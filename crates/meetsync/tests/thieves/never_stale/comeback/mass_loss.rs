@@ -32,7 +32,7 @@ fn two_whole_second_copies_bring_the_fleet_back() {
 }
 
 #[test]
-fn one_whole_second_copy_is_no_second_word() {
+fn one_whole_second_copy_is_no_independent_witness() {
     let net = Network::new();
     let (stolen, theft) = (&net.teams[1][4], (&net.teams[2][0], &net.teams[2][5]));
     let (wiped, _folder) = from_a_backup(&net, &net.root, theft, Restore::Wipe);

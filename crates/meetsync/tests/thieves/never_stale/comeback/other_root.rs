@@ -193,7 +193,7 @@ fn a_tablet_that_was_off_during_a_handover_to_another_root_answers() {
 
 /// The witness only repeats the signer by then, but its earlier word was its own.
 #[test]
-fn a_second_word_stands_when_its_witness_is_later_provisioned_from_the_same_snapshot() {
+fn an_independent_witness_stands_when_its_witness_is_later_provisioned_from_the_same_snapshot() {
     let story = Story::new(false);
     let [signer, peer] = ["signer", "peer"].map(|name| story.other_root.enroll(name, Role::Admin, "south"));
     let snapshot = Arc::new(MemoryDisk::default());

@@ -1,7 +1,7 @@
-//! What a thief's orphans may cost, and whose they cannot crowd out.
+//! What a thief's unattached revocations may cost, and whose they cannot crowd out.
 
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{List, Message, OrphanMessage};
+use meetsync::meeting::wire::{List, Message, UnattachedMessage};
 use meetsync::{Device, Fault, Outcome, Side};
 use meetsync_testkit::link::{both_ways, meet, meet_through};
 use meetsync_testkit::network::{count_held, give, is_revoked};
@@ -68,7 +68,7 @@ fn neither_a_restart_nor_a_compaction_gives_more_room() {
     assert_eq!(complete(&carrier, &net.restart(disk, owner, Default::default()))[1].facts_received, 0);
 }
 
-/// Each signer is a stranger while its orphans come, and is enrolled afterwards.
+/// Each signer is a stranger while its unattached revocations come, and is enrolled afterwards.
 #[test]
 fn nor_does_enrolling_a_signer_that_was_unknown() {
     let net = Network::new();
@@ -102,11 +102,11 @@ fn the_latest_revocation_in_a_large_dead_subtree_crosses() {
 }
 
 #[test]
-fn a_meeting_that_is_cut_before_an_orphan_has_crossed_is_complete_for_neither_side() {
+fn a_meeting_that_is_cut_before_an_unattached_revocation_has_crossed_is_complete_for_neither_side() {
     let net = Network::new();
-    let orphans = bare(&net, &net.teams[0][0], 200);
+    let unattached = bare(&net, &net.teams[0][0], 200);
     for (carrier_dials, cut) in itertools::iproduct!([true, false], 0..14) {
-        let both = [holder(&net, 20, &orphans), holder(&net, 21, &[])];
+        let both = [holder(&net, 20, &unattached), holder(&net, 21, &[])];
         let (dialer, mut flight) = (usize::from(!carrier_dials), 0);
         let reports = meet_through(&both[dialer], &both[1 - dialer], |to, bytes| {
             flight += 1;
@@ -115,7 +115,7 @@ fn a_meeting_that_is_cut_before_an_orphan_has_crossed_is_complete_for_neither_si
             }
         });
         let is_complete = reports.iter().any(|report| report.outcome == Outcome::Complete);
-        assert!(!is_complete || count_held(&both[1], &orphans) == orphans.len(), "{cut}: {reports:?}");
+        assert!(!is_complete || count_held(&both[1], &unattached) == unattached.len(), "{cut}: {reports:?}");
     }
 }
 
@@ -123,9 +123,9 @@ fn a_meeting_that_is_cut_before_an_orphan_has_crossed_is_complete_for_neither_si
 #[test]
 fn nor_does_it_let_a_wiped_device_catch_up() {
     let net = Network::new();
-    let orphans = bare(&net, &net.teams[0][0], 200);
+    let unattached = bare(&net, &net.teams[0][0], 200);
     for (carrier_dials, cut) in itertools::iproduct!([true, false], 0..=30) {
-        let both = [holder(&net, 20, &orphans), net.new_device(&net.teams[21][4])];
+        let both = [holder(&net, 20, &unattached), net.new_device(&net.teams[21][4])];
         let (dialer, mut flight) = (usize::from(!carrier_dials), 0);
         meet_through(&both[dialer], &both[1 - dialer], |to, bytes| {
             flight += 1;
@@ -134,19 +134,22 @@ fn nor_does_it_let_a_wiped_device_catch_up() {
             }
         });
         let has_caught_up = both[1].status().unwrap().caught_up;
-        assert!(!has_caught_up || count_held(&both[1], &orphans) == orphans.len(), "too soon, at {cut}");
+        assert!(
+            !has_caught_up || count_held(&both[1], &unattached) == unattached.len(),
+            "too soon, at {cut}"
+        );
         assert!(has_caught_up || cut < 30);
     }
 }
 
 #[test]
-fn nor_is_one_in_which_a_full_disk_and_a_full_home_decline_it() {
+fn nor_is_one_in_which_a_full_disk_and_a_full_wal_decline_it() {
     both_ways(|order| {
         let (net, disk) = (Network::new(), std::sync::Arc::new(FaultyDisk::default()));
         let carrier = holder(&net, 20, &bare(&net, &net.teams[0][0], 1));
         drop(net.device_on(disk.clone(), &net.teams[21][4], &[]));
         let mut settings = meetsync_testkit::network::settings();
-        settings.caps.home_bytes = 0;
+        settings.caps.wal_bytes = 0;
         let peer = net.restart(disk.clone(), &net.teams[21][4], settings);
         disk.fill_up();
         let [dialer, listener] = order([&carrier, &peer]);
@@ -168,12 +171,15 @@ fn offer(net: &Network, victim: &Device, signer: &Member, revocations: &[Fact]) 
     let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
     let signers = List(vec![*signer.key().0.first_chunk().unwrap()]);
     let (chosen, further) = Default::default();
-    call.say([Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further })]).listen();
+    call.say([Message::Unattached(UnattachedMessage::Names { signers, keys, chosen, further })]).listen();
     call
 }
 
 fn sending(revocations: &[Fact]) -> [Message; 1] {
-    [Message::Orphans(OrphanMessage::Revocations { facts: file::encode(revocations).into(), is_last: true })]
+    [Message::Unattached(UnattachedMessage::Revocations {
+        facts: file::encode(revocations).into(),
+        is_last: true,
+    })]
 }
 
 #[test]
@@ -197,19 +203,21 @@ fn a_peer_may_send_only_what_was_asked_for_and_ask_only_once_for_what_was_offere
     assert_eq!(count_held(&victim, &junk), 0);
 
     let mut call = offer(&net, &victim, thief, &[]);
-    let want = Message::Orphans(OrphanMessage::Want(List(vec![start_of(&own[0])])));
+    let want = Message::Unattached(UnattachedMessage::Want(List(vec![start_of(&own[0])])));
     call.say([want.clone()]).listen().say([want]).listen();
     assert_eq!(call.count_heard(Message::carries_facts), 1);
     assert_ended_because(call.session.finish(), "not offered");
 }
 
-fn orphans_heard(call: &Call) -> impl Iterator<Item = &OrphanMessage> {
-    call.heard.iter().filter_map(|message| if let Message::Orphans(one) = message { Some(one) } else { None })
+fn unattached_heard(call: &Call) -> impl Iterator<Item = &UnattachedMessage> {
+    call.heard
+        .iter()
+        .filter_map(|message| if let Message::Unattached(one) = message { Some(one) } else { None })
 }
 
 fn page(signer: &Member, revocations: &[Fact]) -> Message {
     let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
-    Message::Orphans(OrphanMessage::Page {
+    Message::Unattached(UnattachedMessage::Page {
         signers: List(vec![*signer.key().0.first_chunk().unwrap()]),
         keys,
     })
@@ -220,7 +228,7 @@ fn offer_pages(net: &Network, victim: &Device, pages: u64) -> Call {
     let channel = channel_of(&net.teams[0][4], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, victim);
     let ((signers, keys, further), chosen) = (Default::default(), (0..pages).map(u64::to_le_bytes).collect());
-    call.say([Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further })]).listen();
+    call.say([Message::Unattached(UnattachedMessage::Names { signers, keys, chosen, further })]).listen();
     call
 }
 
@@ -237,14 +245,17 @@ fn the_same_goes_for_pages() {
     }
 
     let mut call = offer_pages(&net, &victim, 1);
-    let Some(OrphanMessage::Names { chosen, .. }) =
-        orphans_heard(&call).find(|one| matches!(one, OrphanMessage::Names { .. }))
+    let Some(UnattachedMessage::Names { chosen, .. }) =
+        unattached_heard(&call).find(|one| matches!(one, UnattachedMessage::Names { .. }))
     else {
         panic!("it made no offer")
     };
-    let want = Message::Orphans(OrphanMessage::WantPages(List(vec![chosen.0[0]])));
+    let want = Message::Unattached(UnattachedMessage::WantPages(List(vec![chosen.0[0]])));
     call.say([want.clone()]).listen().say([want]).listen();
-    assert_eq!(orphans_heard(&call).filter(|one| matches!(one, OrphanMessage::Page { .. })).count(), 1);
+    assert_eq!(
+        unattached_heard(&call).filter(|one| matches!(one, UnattachedMessage::Page { .. })).count(),
+        1
+    );
     assert_ended_because(call.session.finish(), "not offered");
 }
 
@@ -261,7 +272,7 @@ fn the_oldest_have_a_room_before_the_flood_also_if_they_are_many() {
 /// Only its dead chain could show where it lies, and nothing below a revoked key travels.
 #[test]
 #[should_panic(expected = "the orphan stayed behind")] // Known issue: bug 13.
-fn a_thief_does_not_crowd_out_an_orphan_of_which_neither_key_nor_signer_is_known() {
+fn a_thief_does_not_crowd_out_an_unattached_revocation_of_which_neither_key_nor_signer_is_known() {
     let net = Network::new();
     let phone = net.enroll(&net.teams[3][0], Role::Device);
     let (apps, revoked) = revoked_keys(&net, &phone, Role::Subkey, 1);
@@ -274,7 +285,7 @@ fn a_thief_does_not_crowd_out_an_orphan_of_which_neither_key_nor_signer_is_known
 
 #[test]
 #[should_panic(expected = "the orphan stayed behind")] // Known issue: bug 13.
-fn every_orphan_of_a_flood_crosses() {
+fn every_unattached_revocation_of_a_flood_crosses() {
     let net = Network::new();
     let (flood, peer) = (bare(&net, &net.teams[0][0], 300), holder(&net, 21, &[]));
     complete(&holder(&net, 20, &flood), &peer);

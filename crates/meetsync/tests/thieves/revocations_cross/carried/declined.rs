@@ -1,4 +1,4 @@
-//! An orphan that comes to a full disk goes home, like any other revocation.
+//! An unattached revocation that comes to a full disk goes write-ahead log, like any other revocation.
 
 use std::sync::Arc;
 
@@ -10,11 +10,11 @@ use meetsync_testkit::{FaultyDisk, Network};
 
 use super::{complete, device};
 
-/// A device that holds `history`, and then has a full disk while it meets a holder of `orphans`.
+/// A device that holds `history`, and then has a full disk while it meets a holder of `unattached`.
 fn after_meeting_when_full(
     net: &Network,
     history: &[Fact],
-    orphans: &[Fact],
+    unattached: &[Fact],
 ) -> (Device, Platform, Arc<FaultyDisk>) {
     let (disk, second) = (Arc::<FaultyDisk>::default(), Arc::<FaultyDisk>::default());
     let platform = Platform { disk: disk.clone(), second_disk: Some(second), ..net.platform() };
@@ -22,8 +22,8 @@ fn after_meeting_when_full(
     give(&peer, &[&net.enrollments(), history].concat());
     maintain(&peer);
     disk.fill_up();
-    meet(&device(net, &net.teams[20][4], &[history, orphans].concat()), &peer);
-    assert_eq!(count_held(&peer, orphans), orphans.len());
+    meet(&device(net, &net.teams[20][4], &[history, unattached].concat()), &peer);
+    assert_eq!(count_held(&peer, unattached), unattached.len());
     (peer, platform, disk)
 }
 
@@ -53,15 +53,16 @@ fn no_yes_follows_once_there_is_room_and_its_key_is_enrolled() {
 fn a_hundred_are_taken() {
     let net = Network::new();
     let admin = &net.teams[0][0];
-    let orphans: Vec<Fact> = (0..100).map(|_| net.revoke(admin, &net.enroll(admin, Role::Device))).collect();
-    let (peer, _, disk) = after_meeting_when_full(&net, &[], &orphans);
+    let unattached: Vec<Fact> =
+        (0..100).map(|_| net.revoke(admin, &net.enroll(admin, Role::Device))).collect();
+    let (peer, _, disk) = after_meeting_when_full(&net, &[], &unattached);
     disk.make_room();
     maintain(&peer);
-    assert_eq!(count_held(&peer, &orphans), orphans.len());
+    assert_eq!(count_held(&peer, &unattached), unattached.len());
 }
 
 #[test]
-fn a_thiefs_orphans_on_a_full_disk_stop_no_answer_about_another_team() {
+fn a_thiefs_unattached_revocations_on_a_full_disk_stop_no_answer_about_another_team() {
     let net = Network::new();
     let thief = &net.teams[0][4];
     let (peer, ..) = after_meeting_when_full(&net, &[], &[]);

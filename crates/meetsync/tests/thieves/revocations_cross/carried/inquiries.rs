@@ -1,10 +1,10 @@
-//! A device does not hear all of a peer's orphans, and asks about its own dead keys instead.
+//! A device does not hear all of a peer's unattached revocations, and asks about its own dead keys instead.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::wire::{List, Message, MoreOrphans, OrphanMessage};
+use meetsync::meeting::wire::{List, Message, MoreUnattached, UnattachedMessage};
 use meetsync::{Device, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, maintain};
@@ -139,32 +139,34 @@ fn no_page_is_skipped_with_a_key_or_a_signer_that_only_the_hearer_knows() {
     }
 }
 
-/// A leader that says that it has more orphans than it names, with that `digest`.
+/// A leader that says that it has more unattached revocations than it names, with that `digest`.
 fn call_with_more(net: &Network, victim: &Device, caller: usize, digest: [u8; 32]) -> Call {
     let channel = channel_of(&net.teams[caller][4], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, victim);
     let (signers, keys, chosen, further, strangers) = Default::default();
-    let more = OrphanMessage::More(MoreOrphans { digest, is_whole: false, strangers });
-    call.say([more, OrphanMessage::Names { signers, keys, chosen, further }].map(Message::Orphans)).listen();
+    let more = UnattachedMessage::More(MoreUnattached { digest, is_whole: false, strangers });
+    call.say([more, UnattachedMessage::Names { signers, keys, chosen, further }].map(Message::Unattached))
+        .listen();
     call
 }
 
 fn found(keys: Vec<[u8; 8]>) -> [Message; 1] {
-    [Message::Orphans(OrphanMessage::Found { keys: List(keys), pages: List(vec![[1; 8]]) })]
+    [Message::Unattached(UnattachedMessage::Found { keys: List(keys), pages: List(vec![[1; 8]]) })]
 }
 
 #[test]
-fn an_inquiry_that_found_nothing_is_not_made_again_of_that_peer_with_those_orphans() {
+fn an_inquiry_that_found_nothing_is_not_made_again_of_that_peer_with_those_unattached_revocations() {
     let net = Network::new();
     let victim = device(&net, &net.teams[21][4], &[net.revoke(&net.coordinators[0], &net.teams[3][0])]);
     for (caller, digest, expected) in [(0, 1, 1), (0, 1, 0), (1, 1, 1), (0, 2, 1)] {
         let mut call = call_with_more(&net, &victim, caller, [digest; 32]);
-        let inquiries = call.count_heard(|one| matches!(one, Message::Orphans(OrphanMessage::Inquire(_))));
+        let inquiries =
+            call.count_heard(|one| matches!(one, Message::Unattached(UnattachedMessage::Inquire(_))));
         assert_eq!(inquiries, expected);
         // It asks for no key and no page that it had not asked about.
         call.say(found(vec![[7; 8]])).listen();
         let is_want = |one: &Message| {
-            matches!(one, Message::Orphans(OrphanMessage::Want(_) | OrphanMessage::WantPages(_)))
+            matches!(one, Message::Unattached(UnattachedMessage::Want(_) | UnattachedMessage::WantPages(_)))
         };
         assert_eq!(call.count_heard(is_want), 0);
     }
@@ -174,7 +176,7 @@ fn an_inquiry_that_found_nothing_is_not_made_again_of_that_peer_with_those_orpha
 fn a_peer_may_not_inquire_without_end_nor_answer_what_was_not_asked() {
     let net = Network::new();
     let victim = device(&net, &net.teams[21][4], &[]);
-    let inquire = |hints| Message::Orphans(OrphanMessage::Inquire(List(vec![[0; 3]; hints])));
+    let inquire = |hints| Message::Unattached(UnattachedMessage::Inquire(List(vec![[0; 3]; hints])));
     for sent in [vec![inquire(1); 65], vec![inquire(1025)], vec![inquire(0)]] {
         let mut call = call_with_more(&net, &victim, 0, [1; 32]);
         call.say(sent).listen();
@@ -187,7 +189,7 @@ fn a_peer_may_not_inquire_without_end_nor_answer_what_was_not_asked() {
 
 fn count_asked_about(net: &Network, victim: &Device) -> usize {
     let hints = |one: &Message| match one {
-        Message::Orphans(OrphanMessage::Inquire(hints)) => hints.0.len(),
+        Message::Unattached(UnattachedMessage::Inquire(hints)) => hints.0.len(),
         _ => 0,
     };
     call_with_more(net, victim, 20, [1; 32]).heard.iter().map(hints).sum()
@@ -236,13 +238,13 @@ fn an_inquiry_that_finds_revocations_goes_through_all_dead_keys_once() {
     let all = lost.iter().map(|key| key.key().0.as_chunks().0[0]).collect_vec();
     let (mut call, mut asked) = (call_with_more(&net, &victim, 20, [1; 32]), 0);
     while let Some(message) = call.heard.pop() {
-        if let Message::Orphans(OrphanMessage::Inquire(hints)) = message {
+        if let Message::Unattached(UnattachedMessage::Inquire(hints)) = message {
             // Only the first list is of use, which earns one more.
             let keys = if asked == 0 { all[..1].to_vec() } else { Vec::new() };
             asked += hints.0.len();
             call.say(found(keys)).listen();
-        } else if let Message::Orphans(OrphanMessage::Want(_)) = message {
-            call.say([Message::Orphans(OrphanMessage::Revocations {
+        } else if let Message::Unattached(UnattachedMessage::Want(_)) = message {
+            call.say([Message::Unattached(UnattachedMessage::Revocations {
                 facts: Vec::new().into(),
                 is_last: true,
             })])
@@ -275,7 +277,7 @@ fn each_fact_that_changes_the_dead_keys_changes_the_next_inquiry() {
     }
 }
 
-/// The two hold the same orphans but one, which no page has.
+/// The two hold the same unattached revocations but one, which no page has.
 #[test]
 fn a_peer_is_asked_whenever_its_large_groups_have_changed() {
     let net = Network::new();

@@ -153,7 +153,7 @@ fn nor_does_the_end_of_a_new_devices_early_round() {
 
 /// The carrier gets it while those cross, so it is named only in the second round.
 #[test]
-fn thousands_that_are_paid_for_take_no_place_from_an_orphan_that_comes_midway() {
+fn thousands_that_are_paid_for_take_no_place_from_an_unattached_revocation_that_comes_midway() {
     let region = Region::new(4200);
     let (net, admin) = (&region.net, &region.net.teams[16][0]);
     let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));

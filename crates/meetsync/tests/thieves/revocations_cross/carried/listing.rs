@@ -1,4 +1,4 @@
-//! Listing thousands of orphans holds up no honest fact, and no outcome rests on a list that is behind.
+//! Listing thousands of unattached revocations holds up no honest fact, and no outcome rests on a list that is behind.
 
 use std::sync::Arc;
 
@@ -24,9 +24,9 @@ fn honest(net: &Network) -> Vec<Member> {
     (0..20).map(|_| net.enroll(&net.teams[9][0], Role::Device)).collect()
 }
 
-/// No maintenance runs, and the two differ in their orphans, so the meeting has to list them in the end.
+/// No maintenance runs, and the two differ in their unattached revocations, so the meeting has to list them in the end.
 #[test]
-fn honest_facts_are_agreed_on_before_the_orphans_are_listed() {
+fn honest_facts_are_agreed_on_before_the_unattached_revocations_are_listed() {
     let net = Network::new();
     let (flood, new) = (flood(&net), honest(&net));
     both_ways(|order| {
@@ -51,7 +51,7 @@ fn honest_facts_are_agreed_on_before_the_orphans_are_listed() {
     });
 }
 
-/// The reads of a device's first meeting after its start, a new fact and its maintenance. The peer has one orphan more.
+/// The reads of a device's first meeting after its start, a new fact and its maintenance. The peer has one unattached revocation more.
 fn reads_after_a_start(puppets: usize) -> usize {
     let (net, disk) = (Network::new(), Arc::<MemoryDisk>::default());
     let (owner, (_, flood)) =
@@ -75,7 +75,7 @@ fn maintenance_lists_them_after_a_start_in_pieces() {
     assert!(many < few + 1000, "{few} reads, and {many}");
 }
 
-/// Both have told that they hold no orphans, and then the fall makes thousands at one of them.
+/// Both have told that they hold no unattached revocations, and then the fall makes thousands at one of them.
 #[test]
 fn a_meeting_is_not_partial_on_a_list_that_is_behind() {
     let net = Network::new();
@@ -167,7 +167,7 @@ fn a_short_meeting_right_after_a_flood_returns_when_its_link_goes() {
 }
 
 #[test]
-fn either_side_lists_them_in_short_calls_and_the_orphans_then_cross() {
+fn either_side_lists_them_in_short_calls_and_the_unattached_revocations_then_cross() {
     let net = Network::new();
     let flood = flood(&net);
     both_ways(|order| {
@@ -189,16 +189,16 @@ fn either_side_lists_them_in_short_calls_and_the_orphans_then_cross() {
 }
 
 #[test]
-fn the_reads_for_an_orphan_do_not_grow_with_the_signers_of_those_before_it() {
+fn the_reads_for_an_unattached_revocation_do_not_grow_with_the_signers_of_those_before_it() {
     let [few, many] = [200, 1600].map(|count| {
         let net = Network::new();
         let signers = net.teams.iter().cycle().take(count).map(|team| net.enroll(&team[0], Role::Device));
-        let (known, orphans): (Vec<_>, Vec<_>) =
+        let (known, unattached): (Vec<_>, Vec<_>) =
             signers.map(|it| (it.enrollment(), net.revoke(&it, &net.enroll(&it, Role::Subkey)))).unzip();
         let [holder, peer] = [20, 22].map(|team| device(&net, &net.teams[team][4], &known));
-        give(&holder, &orphans);
+        give(&holder, &unattached);
         let reads = work_of(|| _ = complete(&holder, &peer));
-        assert_eq!(count_held(&peer, &orphans), count);
+        assert_eq!(count_held(&peer, &unattached), count);
         reads / count
     });
     assert!(many < 2 * few, "{few} reads for each, and {many}");

@@ -1,4 +1,4 @@
-//! A revocation becomes an orphan while it crosses, or the link goes before an orphan has crossed.
+//! A revocation becomes an unattached revocation while it crosses, or the link goes before an unattached revocation has crossed.
 
 use itertools::{Itertools, iproduct};
 use meetsync::Outcome;
@@ -65,7 +65,7 @@ fn so_does_one_in_which_a_second_sponsor_falls() {
     });
 }
 
-/// Either fall may come in the last round of orphans, and on either side.
+/// Either fall may come in the last round of unattached revocations, and on either side.
 #[test]
 fn so_does_one_in_which_two_keys_lose_their_sponsors() {
     let net = Network::new();
@@ -91,9 +91,9 @@ fn so_does_one_in_which_two_keys_lose_their_sponsors() {
     });
 }
 
-/// The holder's other orphans make the first round outlast all else. The link goes as soon as a side is complete.
+/// The holder's other unattached revocations make the first round outlast all else. The link goes as soon as a side is complete.
 #[test]
-fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
+fn so_does_one_whose_link_goes_between_two_rounds_of_unattached_revocations() {
     let net = Network::new();
     let (admin, other) = (&net.teams[0][0], &net.teams[5][0]);
     let stolen = net.enroll(admin, Role::Device);
@@ -121,7 +121,7 @@ fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
 
 /// The link goes while another team's backlog crosses.
 #[test]
-fn a_partial_meeting_brings_an_orphan_from_outside_the_subtrees_that_it_names() {
+fn a_partial_meeting_brings_an_unattached_revocation_from_outside_the_subtrees_that_it_names() {
     let net = Network::new();
     let (admin, busy) = (&net.teams[0][0], &net.teams[9][0]);
     let stolen = net.enroll(admin, Role::Device);
@@ -137,19 +137,19 @@ fn a_partial_meeting_brings_an_orphan_from_outside_the_subtrees_that_it_names() 
     assert!(!is_promised || is_revoked(&taker, &stolen), "a partial meeting has left it behind");
 }
 
-/// As above, at any cut. In one case the orphan is made by a revocation that crosses in the same meeting.
+/// As above, at any cut. In one case the unattached revocation is made by a revocation that crosses in the same meeting.
 #[test]
-fn a_meeting_that_ends_early_is_partial_only_if_the_two_hold_the_same_orphans() {
+fn a_meeting_that_ends_early_is_partial_only_if_the_two_hold_the_same_unattached_revocations() {
     let net = Network::new();
     let (admin, busy) = (&net.teams[0][0], &net.teams[9][0]);
     let stolen = net.enroll(admin, Role::Device);
-    let (orphan, fall) = (net.revoke(admin, &stolen), net.depose(0));
+    let (unattached_revocation, fall) = (net.revoke(admin, &stolen), net.depose(0));
     let backlog = (0..600).map(|_| net.enroll(busy, Role::Device).enrollment()).collect_vec();
     let cases = [
-        (vec![orphan.clone()], vec![orphan.clone()], true),
-        (vec![orphan.clone()], Vec::new(), false),
-        (Vec::new(), vec![orphan.clone()], false),
-        (vec![stolen.enrollment(), orphan], vec![fall], false),
+        (vec![unattached_revocation.clone()], vec![unattached_revocation.clone()], true),
+        (vec![unattached_revocation.clone()], Vec::new(), false),
+        (Vec::new(), vec![unattached_revocation.clone()], false),
+        (vec![stolen.enrollment(), unattached_revocation], vec![fall], false),
     ];
     for (at_holder, at_taker, are_same) in cases {
         both_ways(|order| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meetsync::Side;
-use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, Message, OrphanMessage, Step, WireSpan};
+use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, Message, Step, UnattachedMessage, WireSpan};
 use meetsync::store::address::Span;
 use meetsync::store::sums::{Counts, Sketch, Sum};
 
@@ -105,7 +105,7 @@ fn it_still_follows_an_old_leader() {
     }
     let mut unwanted = old.facts.iter().filter(|fact| held_at_first.contains(&short(&fact.id().0)));
     assert!(!unwanted.any(|fact| old.was_sent(fact)), "a hint was sent that `Want` had struck out");
-    old.link.say(Message::Orphans(OrphanMessage::Same));
+    old.link.say(Message::Unattached(UnattachedMessage::Same));
     old.link.say(Message::Bye);
     old.assert_both_have_all();
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key, Role};
-use meetsync::meeting::wire::{Announcement, Channel, List, Message, Offer, OrphanMessage, Packed};
+use meetsync::meeting::wire::{Announcement, Channel, List, Message, Offer, Packed, UnattachedMessage};
 use meetsync::store::View;
 use meetsync::store::address::{self, Span};
 use meetsync::store::sums::{Digest, Sum};
@@ -166,16 +166,21 @@ impl OldPeer {
                     self.acknowledge();
                     self.send(|fact| fact.revoked_key().is_some_and(|key| keys.0.contains(&short(&key.0))));
                 }
-                Message::Orphans(OrphanMessage::Names { keys, .. }) if keys.0.is_empty() => {
+                Message::Unattached(UnattachedMessage::Names { keys, .. }) if keys.0.is_empty() => {
                     let (signers, keys, chosen, further) = Default::default();
-                    self.link.say(Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further }));
-                    self.link.say(Message::Orphans(OrphanMessage::Done { is_disk_full: false }));
+                    self.link.say(Message::Unattached(UnattachedMessage::Names {
+                        signers,
+                        keys,
+                        chosen,
+                        further,
+                    }));
+                    self.link.say(Message::Unattached(UnattachedMessage::Done { is_disk_full: false }));
                 }
-                Message::Orphans(
-                    OrphanMessage::Fingerprint(_)
-                    | OrphanMessage::Held(_)
-                    | OrphanMessage::Same
-                    | OrphanMessage::Done { .. },
+                Message::Unattached(
+                    UnattachedMessage::Fingerprint(_)
+                    | UnattachedMessage::Held(_)
+                    | UnattachedMessage::Same
+                    | UnattachedMessage::Done { .. },
                 ) => {}
                 Message::Announcement(_) | Message::Latest(_) | Message::KnownFull(_) => {}
                 message => return Some(message),

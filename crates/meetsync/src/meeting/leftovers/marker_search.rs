@@ -1,0 +1,214 @@
+//! Fetches the revoked keys that a peer's account leaves unnamed, where only the peer is full.
+//!
+//! The meeting leaves such a subtree out, so the side with room searches its markers alone, in one direction. It asks
+//! about a few spans at a time. The peer lists its markers there, or divides the span and gives a fingerprint of each
+//! part. Parts that are alike are passed over, so a meeting gains from all that earlier ones brought, with whichever
+//! peer.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Caps;
+use crate::fair_queue::{FairQueue, Schedulable};
+use crate::meeting::codec::{Bound, List, ShortId, WireSpan, short};
+use crate::meeting::limits::{MAX_PARTS, USUAL_PARTS};
+use crate::meeting::message::Step;
+use crate::meeting::transfer::prefix;
+use crate::meeting::{Failure, Result};
+use crate::store::address::{self, Address, Span, Spans, Tier};
+use crate::store::sums::{Counts, Digest};
+use crate::store::{self, Item, Subtree, SubtreeSet, View};
+
+/// Its number on the wire.
+pub const NUMBER: u8 = 68;
+/// The most markers that are listed, or wanted, at once.
+const MAX_LISTED: usize = 256;
+/// The most questions that are open at once. All that their lists can call for fits the peer's queue.
+pub const MAX_QUESTIONS: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MarkerMessage {
+    /// Which markers the receiver has in this span.
+    Ask(WireSpan),
+    /// These.
+    Listed(List<ShortId>),
+    /// Too many to list. Each part has its end, and the fingerprint of its markers.
+    Parts(List<(Bound, [u8; 16])>),
+    /// The sender lacks these.
+    Want(List<ShortId>),
+    /// The sender has asked for all that it wants of this many accounts, counted from the first.
+    Through(u8),
+}
+
+/// The side that has room.
+pub struct MarkerSearch {
+    salt: [u8; 32],
+    queue: FairQueue<QueuedSpan>,
+    most_queued: usize,
+    /// The open questions, which are answered in this order.
+    asked: VecDeque<Span>,
+    most_asked: usize,
+    /// How many may be open now. It grows only while the lists bring nothing, so that the subtrees keep their turns.
+    window: usize,
+    /// Some markers are wanted, and no question has followed. Only the answer to one shows that they have all come.
+    has_just_wanted: bool,
+    /// A span had no place in the queue.
+    pub has_skipped: bool,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct QueuedSpan {
+    tier: Tier,
+    /// Parts in which only this side has more stay unlike. Short meetings must not all begin with the same ones.
+    turn: ShortId,
+    start: Address,
+    end: Address,
+}
+
+impl Schedulable for QueuedSpan {
+    fn is_urgent(&self) -> bool {
+        self.tier == Tier::RevokedMembers
+    }
+}
+
+impl MarkerSearch {
+    pub fn new(salt: &[u8; 32], most_asked: usize, caps: &Caps) -> Self {
+        Self {
+            salt: *salt,
+            queue: FairQueue::new(salt),
+            most_queued: caps.queued_spans,
+            asked: VecDeque::new(),
+            most_asked,
+            window: 1,
+            has_just_wanted: false,
+            has_skipped: false,
+        }
+    }
+
+    pub fn add(&mut self, subtree: &Subtree) {
+        [Tier::RevokedMembers, Tier::RevokedSubkeys].iter().for_each(|tier| self.push(tier.subtree(subtree)));
+    }
+
+    fn push(&mut self, span: Span) {
+        let (chain, Span { start, end }) = (address::subtree_around(&span), span);
+        let turn = prefix(blake3::keyed_hash(&self.salt, &start).as_bytes());
+        self.queue.push(Step::Rest, &chain, QueuedSpan { tier: Tier::of(&start), turn, start, end });
+        if self.queue.len() > self.most_queued {
+            self.queue.evict();
+            self.has_skipped = true;
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.asked.is_empty() && self.queue.len() == 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let bounds: usize = self.queue.iter().map(|span| span.start.len() + span.end.len()).sum();
+        self.queue.memory_bytes() + bounds + bytes_of(&self.asked)
+    }
+
+    /// The next question, if the window has room. Where this side has become `full`, the peer accounts anew instead.
+    pub fn next(&mut self, full: &SubtreeSet) -> Option<MarkerMessage> {
+        while self.asked.len() < self.window {
+            let (flow, QueuedSpan { start, end, .. }) = self.queue.pop(|_| true)?;
+            let span = start..end;
+            if !full.holds(&address::subtree_around(&span)) {
+                self.queue.charge(&flow, 1 << 10);
+                self.asked.push_back(span.clone());
+                self.has_just_wanted = false;
+                return Some(MarkerMessage::Ask(WireSpan::of(&span)));
+            }
+        }
+        None
+    }
+
+    /// Returns those that this side lacks.
+    pub fn hear_list(&mut self, view: &View, listed: &[ShortId]) -> Result<Vec<ShortId>> {
+        let Span { start, .. } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
+        let mut lacked = Vec::new();
+        for mark in few(listed)? {
+            lacked.extend(view.items_named(mark)?.is_empty().then_some(*mark));
+        }
+        self.window = if lacked.is_empty() { self.most_asked.min(self.window + 1) } else { 1 };
+        self.has_just_wanted |= !lacked.is_empty();
+        self.follow_up(start);
+        Ok(lacked)
+    }
+
+    /// If no other question is left to follow what was wanted, it asks about a span that holds nothing.
+    fn follow_up(&mut self, start: Address) {
+        if self.has_just_wanted && self.is_done() {
+            self.push(start.clone()..[&start[..], &[0]].concat());
+        }
+    }
+
+    pub fn hear_parts(&mut self, view: &View, parts: &[(Bound, [u8; 16])]) -> Result<()> {
+        const UNFIT: Failure = Failure::Protocol("its parts do not divide the span");
+        let Span { start: first, end: last } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
+        let mut start = first.clone();
+        if !(2..=MAX_PARTS).contains(&parts.len()) {
+            return Err(UNFIT);
+        }
+        for (end, theirs) in parts {
+            let end = Some(end.resolve(&start)?).filter(|end| *end <= last).ok_or(UNFIT)?;
+            let part = std::mem::replace(&mut start, end.clone())..end;
+            if view.sum(&part, &Digest::default())?.fingerprint(&self.salt) != *theirs {
+                self.push(part);
+            }
+        }
+        self.follow_up(first);
+        if start == last { Ok(()) } else { Err(UNFIT) }
+    }
+}
+
+pub fn bytes_of<'s>(spans: impl IntoIterator<Item = &'s Span>) -> usize {
+    spans.into_iter().map(|span| size_of::<Span>() + span.start.len() + span.end.len()).sum()
+}
+
+/// Refuses a list of markers that is too long.
+pub fn few(marks: &[ShortId]) -> Result<&[ShortId]> {
+    if marks.len() <= MAX_LISTED { Ok(marks) } else { Err(Failure::Protocol("it lists too many marks")) }
+}
+
+/// What the side that is full says to [`MarkerMessage::Ask`]. It lists only the markers that are `kept` by the asker.
+pub fn answer(view: &View, span: &Span, salt: &[u8; 32], kept: &Spans) -> store::Result<MarkerMessage> {
+    if !kept.overlaps(span) {
+        return Ok(MarkerMessage::Listed(List::default()));
+    }
+    let count = |span: &Span| view.sum(span, &Counts::default()).map(|counts| counts.count as usize);
+    let listed = |marks: Vec<Item>| {
+        let marks = marks.iter().filter(|mark| kept.contains(&mark.address));
+        MarkerMessage::Listed(marks.map(|mark| short(&mark.id)).collect())
+    };
+    let is_short = count(span)? <= MAX_LISTED;
+    if is_short && let Some(marks) = view.items_cheaply(span, MAX_LISTED)? {
+        return Ok(listed(marks));
+    }
+    let mut parts: Vec<Span> = Vec::new();
+    for end in view.cuts(span, USUAL_PARTS)?.into_iter().chain([span.end.clone()]) {
+        let start = parts.last().map_or(span.start.clone(), |last| last.end.clone());
+        match parts.last_mut() {
+            // Each part may cost a round trip, so small ones are joined.
+            Some(last) if !is_short && count(&(last.start.clone()..end.clone()))? <= MAX_LISTED => {
+                last.end = end
+            }
+            _ => parts.push(start..end),
+        }
+    }
+    if parts.len() < 2 {
+        return Ok(listed(view.items(span, MAX_LISTED)?));
+    }
+    let described = parts.iter().map(|part| {
+        Ok((Bound::after(&part.start, &part.end), view.sum(part, &Digest::default())?.fingerprint(salt)))
+    });
+    Ok(MarkerMessage::Parts(described.collect::<store::Result<_>>()?))
+}
+
+/// What to send for a wanted marker: its enrollment, which takes the revocation along.
+pub fn enrollments(view: &View, mark: &ShortId) -> store::Result<Vec<Item>> {
+    let is_of_enrollment =
+        |item: &Item| Tier::of(&item.address).holds_markers() && !address::chain_at(&item.address).is_empty();
+    Ok(view.items_named(mark)?.into_iter().filter(is_of_enrollment).map(Item::into_enrollment).collect())
+}

@@ -1,0 +1,202 @@
+//! Puts the write-ahead log's revocations in force. That needs no room on the disk, unless the store has lost facts.
+
+use std::collections::HashSet;
+use std::sync::atomic::Ordering;
+
+use itertools::Itertools;
+
+use super::draining::is_worth_emptying;
+use super::unstored_revocations::revoked_name;
+use super::{RevocationWal, WalHost};
+use crate::fact::Fact;
+use crate::platform::work;
+use crate::revocations::{REVOCATIONS, WalRecord};
+use crate::store::{Record, Result, StoreError, Subtree, View};
+
+/// Revocations, each with the record that has it.
+type Found = Vec<(Fact, WalRecord)>;
+
+/// What to try again, besides the records that are new.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Retry {
+    Nothing,
+    Unapplied,
+    /// The same, unless the last of them fails again. Any caller can cause this, so it must then be cheap.
+    UnappliedIfLastWorks,
+    Unjudged,
+}
+
+impl RevocationWal {
+    /// Makes the device well, and returns whether the store got anything.
+    pub(crate) fn apply(&self, host: &impl WalHost) -> Result<bool> {
+        self.apply_and(host, Retry::Nothing)
+    }
+
+    /// For a question, which must not wait for a repair or for another call's sync of the write-ahead log.
+    /// It gives the disk's error, if that is why it has failed.
+    pub(crate) fn try_to_get_well(&self, host: &impl WalHost, view: &View) -> Option<StoreError> {
+        work::check_may_read().ok()?;
+        let is_due = self.check(host, view).is_err() && view.has_revocations_of(0) && !self.state.is_locked();
+        is_due.then(|| self.apply(host))?.err().filter(|error| matches!(error, StoreError::Io(_)))
+    }
+
+    /// For a meeting that is about to take its sums: the disk may work again.
+    pub(crate) fn retry_unapplied(&self, host: &impl WalHost) {
+        let has_any = !self.unapplied.lock().is_empty();
+        if has_any {
+            _ = self.apply_and(host, Retry::UnappliedIfLastWorks);
+        }
+    }
+
+    /// A meeting may have brought back an enrollment that an unjudged record needs.
+    pub(crate) fn unpack_again(&self, host: &impl WalHost) -> Result<()> {
+        let has_any = || self.state.lock().contents.records().iter().any(WalRecord::is_unjudged);
+        if !host.store().is_confirmed() && has_any() {
+            self.apply_and(host, Retry::Unjudged)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_and(&self, host: &impl WalHost, retry: Retry) -> Result<bool> {
+        let store = host.store();
+        let _turn = self.applying.lock();
+        let (view, mut state) = (store.view()?, self.state.lock());
+        self.read(&mut state)?;
+        if self.check(host, &view).is_ok() && retry == Retry::Nothing {
+            return Ok(false);
+        }
+        let has_unapplied = matches!(retry, Retry::Unapplied | Retry::UnappliedIfLastWorks);
+        let is_anew = state.given_to.is_none_or(|generation| !view.has_revocations_of(generation));
+        let loss = &mut state.copies.label.loss;
+        loss.is_alarm |= loss.is_uncopied && is_anew && !store.is_caught_up();
+        let copies = self.save(&mut state);
+        let all = state.contents.of_kind(REVOCATIONS);
+        let mut records =
+            all.filter(|it| is_anew || (retry == Retry::Unjudged && it.is_unjudged())).cloned().collect_vec();
+        if !is_anew {
+            let unapplied = self.unapplied.lock();
+            records.extend(unapplied.iter().filter(|_| has_unapplied).map(|(_, it)| it.clone()));
+            records.extend(state.new.iter().filter(|it| it.kind() == REVOCATIONS).cloned());
+        }
+        let (given, has_lost) = (state.new.len(), state.copies.label.loss.is_new);
+        let is_crowded = is_anew && is_worth_emptying(&state.contents);
+        drop(state);
+
+        let (lacking, mut failed) = self.find_lacking(host, &view, &records)?;
+        if has_lost || lacking.iter().any(|(_, record)| record.log_end() > view.end()) {
+            store.mark_lost_facts(&view)?;
+        }
+        let (count, charges) = (lacking.len(), is_crowded.then(|| charges_of(&view, &records)));
+        let refused =
+            self.commit_lacking(host, lacking, copies, retry == Retry::UnappliedIfLastWorks && !is_anew);
+        let has_applied = refused.len() < count;
+        failed.extend(refused);
+        view.check()?;
+
+        let state = &mut *self.state.lock();
+        charges.into_iter().for_each(|charges| state.contents.set_charges(charges));
+        if has_lost {
+            state.copies.label.loss.is_new = false;
+            self.save(state);
+        }
+        if self.note_unapplied(failed, is_anew || has_unapplied) {
+            self.review_unstored_revocations(&state.contents);
+        }
+        state.new.drain(..given);
+        state.given_to = Some(view.generation());
+        if state.new.is_empty() && !state.copies.label.loss.is_new {
+            self.applied_in.store(view.generation().into(), Ordering::Release);
+        }
+        Ok(has_applied)
+    }
+
+    /// Returns whether some that were unapplied may no longer be.
+    fn note_unapplied(&self, failed: Found, are_all: bool) -> bool {
+        self.note_unstored(failed.iter().filter_map(|(fact, _)| revoked_name(fact)));
+        let unapplied = &mut *self.unapplied.lock();
+        let has_dropped = are_all && !std::mem::take(unapplied).is_empty();
+        if !failed.is_empty() {
+            *unapplied = unapplied.drain(..).chain(failed).unique_by(|(fact, _)| fact.id()).collect();
+        }
+        has_dropped
+    }
+
+    /// The revocations in `records` that the store lacks, and those of which it cannot be read whether it does.
+    fn find_lacking(
+        &self,
+        host: &impl WalHost,
+        view: &View,
+        records: &[WalRecord],
+    ) -> Result<(Found, Found)> {
+        let (mut lacking, mut unreadable, mut keys) = (Found::new(), Found::new(), HashSet::new());
+        for record in records.iter().unique() {
+            match self.lacking_in(host, view, record) {
+                Ok(facts) => {
+                    let is_needed = |fact: &Fact| keys.insert(fact.revoked_key()) || record.is_exact();
+                    lacking.extend(facts.into_iter().filter(is_needed).map(|fact| (fact, record.clone())));
+                }
+                Err(error) => unreadable.push((record.revocation().ok_or(error)?, record.clone())),
+            }
+        }
+        Ok((lacking, unreadable))
+    }
+
+    /// One that came unjudged needs an enrollment of its key.
+    pub(super) fn lacking_in(
+        &self,
+        host: &impl WalHost,
+        view: &View,
+        record: &WalRecord,
+    ) -> Result<Vec<Fact>> {
+        let mut lacking = Vec::new();
+        for fact in host.unpack(view, record)? {
+            let key = fact.revoked_key();
+            // Every start asks this of each record. Revoked keys have Bloom filters, and ids have none.
+            let is_first = |first: Record| first.fact == fact && !first.pending;
+            let is_held = match key {
+                Some(key) if !record.is_exact() => view.is_revoked(&key)?,
+                Some(key) if view.revoking(&key)?.is_some_and(is_first) => true,
+                _ => view.get(&fact.id())?.is_some(),
+            };
+            match key {
+                _ if is_held || !host.is_proved(&fact) => {}
+                Some(key) if record.is_unjudged() && view.first_subtree(&key)?.is_none() => {}
+                _ => lacking.push(fact),
+            }
+        }
+        // The others were verified before they were kept.
+        if record.is_packed() && !lacking.is_empty() {
+            lacking = host.verify(&lacking).iter().flatten().map(|fact| Fact::clone(fact)).collect();
+        }
+        Ok(lacking)
+    }
+
+    /// Returns those that the store did not take. The write-ahead log has so many durable `copies` of them.
+    fn commit_lacking(
+        &self,
+        host: &impl WalHost,
+        mut lacking: Found,
+        copies: usize,
+        has_failed: bool,
+    ) -> Found {
+        let commit = |some: &[(Fact, WalRecord)]| host.commit_records(some, copies);
+        // One is enough to find that the disk still takes nothing. The others are not verified again and again.
+        let is_dead = (copies == 0 || has_failed)
+            && lacking.len() > 1
+            && commit(&lacking[lacking.len() - 1..]).is_err();
+        if is_dead {
+            return lacking;
+        }
+        if lacking.is_empty() || commit(&lacking).is_ok() {
+            return Found::new();
+        }
+        // A bad sector under one key must not hold up the others.
+        lacking.retain(|one| copies == 0 || commit(std::slice::from_ref(one)).is_err());
+        lacking
+    }
+}
+
+fn charges_of(view: &View, records: &[WalRecord]) -> Vec<(Subtree, u64)> {
+    let payers = |record: &WalRecord| view.first_subtree(&record.revocation()?.revoked_key()?).ok()?;
+    records.iter().filter_map(|record| Some((payers(record)?, record.size()))).collect()
+}
