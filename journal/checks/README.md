@@ -109,3 +109,5 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-lean-and-the-stream](check-of-lean-and-the-stream.md) | Lean devices against whole twins, cut streams, and kills ahead of a commit |
 | [check-of-the-unattacked-rules](check-of-the-unattacked-rules.md) | Two changed tests, and rules that nobody had attacked |
 | [fifth-reading-of-changed-tests](fifth-reading-of-changed-tests.md) | The tests and judges that lean devices, the stream and the fleet changed |
+| [sixth-reading-of-changed-tests](sixth-reading-of-changed-tests.md) | The Bluetooth test, and the judges that the check of release 0.3.0 changed |
+| [a-newcomer-reads-the-manual](a-newcomer-reads-the-manual.md) | Five pages and the architecture, tried as a new user would |

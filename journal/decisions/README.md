@@ -171,6 +171,9 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | entry | its subject |
 | --- | --- |
 | [lean-devices](lean-devices.md) | A partial device keeps every team's heads, and answers for any team's members |
+| [uncompared-heads](uncompared-heads.md) | What a partial device answers after a peer of release 0.2.0 |
+| [latest-removals](latest-removals.md) | The latest removals are named with the first answers |
+| [heads-first](heads-first.md) | Whole devices that cannot answer yet compare heads first |
 | [stream](stream.md) | A stream of sorted runs for fast links, and why its targets are missed |
 | [forecast-of-the-surge](forecast-of-the-surge.md) | What users would feel at 200,000 facts a day, held against real runs |
 | [four-thousand](four-thousand.md) | Six checks on one machine, and 2,000 lean devices in a surge |
