@@ -82,7 +82,8 @@ pub trait DeviceExt: Borrow<Device> {
         coverage::team_view(self.borrow(), team)
     }
 
-    /// The rosters of a team, live or cut off, from the version `from` down. A page has up to `limit` versions, and at most 1,000.
+    /// The rosters of a team, live or cut off, from the version `from` down. A page has up to `limit` versions, and at
+    /// most 1,000.
     fn roster_history(&self, team: &Scope, from: Option<u64>, limit: usize) -> Result<RosterHistory, Error> {
         history::roster_history(self.borrow(), team, from, limit)
     }

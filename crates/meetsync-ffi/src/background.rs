@@ -113,7 +113,8 @@ impl Bell {
     }
 }
 
-/// Follows handovers, signs bulletins and passes on earlier keys after each change. A peer can cause any number of those, so it rests in between.
+/// Follows handovers, signs bulletins and passes on earlier keys after each change. A peer can cause any number of
+/// those, so it rests in between.
 #[derive(Default)]
 struct Follower {
     rings_seen: u64,

@@ -170,7 +170,7 @@ fn a_wipe_leaves_no_copy_of_the_revocations_and_a_restore_brings_back_the_whole_
     let same = json!({"do": "same", "nodes": ["d0", "d1"]});
     let meet = json!({"do": "meet", "a": "d0", "b": "d1", "seconds": 30, "expect": "complete"});
     let revoke = json!({"do": "revoke", "by": "d4", "key": "d5", "to": "d1"});
-    // It doubts its own admin, and so refuses about the key. With the revocation it would deny that.
+    // Its own admin is unconfirmed, so it refuses about the key. With the revocation it would deny that.
     let [ask, of_root] = [("d5", "stale"), ("root0", "trusted")]
         .map(|(key, expect)| json!({"do": "ask", "node": "d1", "key": key, "expect": expect}));
     let [backup, restore, wipe] = ["backup", "restore", "wipe"].map(|verb| json!({"do": verb, "node": "d1"}));

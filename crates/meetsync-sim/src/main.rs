@@ -31,7 +31,8 @@ struct Options {
     // no longer causes (gain not measured): use it too when the store changes. See journal/bugs/bug-06-one-flipped-bit.md.
     #[arg(long)]
     wide_damage: bool,
-    /// As --wide-damage, with more faults that aim at the write-ahead log, small write-ahead logs, and disks that tell when a file was made.
+    /// As --wide-damage, with more faults that aim at the write-ahead log, small write-ahead logs, and disks that tell
+    /// when a file was made.
     #[arg(long, conflicts_with = "wide_damage")]
     at_home: bool,
     /// Have roots and coordinators sign bulletins, and callers demand them.

@@ -68,8 +68,9 @@ impl OpenConnections {
         Ok(Self(shared))
     }
 
-    /// Calls `close` once `key`, the connection's [`peer_key`](crate::peer_key), is revoked or cut off: before this returns,
-    /// if that has happened since the handshake. `close` must neither wait nor panic. Have it shut the socket down, or cancel a task.
+    /// Calls `close` once `key`, the connection's [`peer_key`](crate::peer_key), is revoked or cut off: before this
+    /// returns, if that has happened since the handshake. `close` must neither wait nor panic. Have it shut the socket
+    /// down, or cancel a task.
     pub fn watch(&self, key: Key, close: impl FnOnce() + Send + 'static) -> Watch {
         let id = (key, self.0.next_serial.fetch_add(1, Ordering::Relaxed));
         self.0.open().insert(id, Box::new(close));

@@ -7,7 +7,7 @@
 /// Each must be at least 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caps {
-    /// How many of a revoked key's enrollments the commit marks. Maintenance marks the rest.
+    /// How many of a revoked key's enrollments get their markers in the commit. Maintenance adds the rest.
     pub markers_per_commit: usize,
     /// The same for one step of maintenance, which blocks commits and so is kept to a few milliseconds.
     pub markers_per_step: usize,
@@ -88,8 +88,8 @@ pub struct Caps {
     pub recently_revoked: usize,
     /// Guessed revocations are not pushed if more than this would take their enrollments along.
     pub pushed_new_keys: usize,
-    /// How many spans wait in one search. The busiest subtree loses one, which is taken up when all else is done.
-    /// In a search of a full peer's marks, it waits for the next meeting.
+    /// How many spans wait in one search. The busiest subtree loses one, which is taken up when all else is done. In a
+    /// search of a full peer's markers, it waits for the next meeting.
     pub queued_spans: usize,
     /// A larger difference is divided into **slices** of about so many items. A cut wastes those under way.
     pub least_slice: u64,
@@ -115,7 +115,7 @@ pub struct Caps {
     pub resumed_spans: usize,
     /// For how many peers a cut search or survey is remembered. With the others it begins again.
     pub remembered_peers: usize,
-    /// A span in which more marks of members differ is also probed.
+    /// A span in which more markers of members differ is also probed.
     pub probed_from: u64,
     /// How many subtrees one meeting probes. The busiest loses one.
     pub probed_subtrees: usize,
@@ -179,7 +179,7 @@ pub struct Caps {
     pub watched_subtrees: usize,
     /// How many keys one probe of a survey asks about. Further ones go in the next.
     pub survey_keys: usize,
-    /// How many marks are read for an account or a sample. A crowd with more is awaited as a whole.
+    /// How many markers are read for an account or a sample. A crowd with more is awaited as a whole.
     pub markers_read: usize,
     /// How many revoked keys are named for one subtree, or awaited by name. With more, it is awaited as a whole.
     /// A carrier names no more in its account of the keys below it either, and sends digests for the rest.

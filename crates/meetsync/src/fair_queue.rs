@@ -120,7 +120,8 @@ struct FairQueueNode<T> {
     turns: SmallVec<[(u64, u64); 1]>,
     /// Only in a leaf.
     work: BTreeSet<T>,
-    /// The memory of its children, and that which its work points to. It is kept up to date, since it is asked for at every packet.
+    /// The memory of its children, and that which its work points to. It is kept up to date, since it is asked for at
+    /// every packet.
     bytes_below: usize,
 }
 

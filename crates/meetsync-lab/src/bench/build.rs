@@ -35,7 +35,8 @@ impl Build {
         Ok(Self { program, template, is_current, settings: Vec::new() })
     }
 
-    /// Gives `daemon` this program, and a folder with the world. Its settings are the defaults, but for the ballast and those that were asked for.
+    /// Gives `daemon` this program, and a folder with the world. Its settings are the defaults, but for the ballast and
+    /// those that were asked for.
     pub fn lay_out(&self, daemon: &Daemon, ground: &Ground, who: Member) -> Result<()> {
         let catalog = &ground.catalog;
         let (secret, credentials) = (catalog.keys.secret(who.key), credentials(catalog, who.enrollment)?);

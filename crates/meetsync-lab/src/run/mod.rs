@@ -1,8 +1,8 @@
 //! Plays a scenario on real nodes, and has the [judge](crate::judge) look at all that they do.
 //!
-//! A run has one machine or many, with no master. Each makes the world and signs the scenario's facts, unless
-//! that was [done once for all](prepare), starts its share of the nodes, and writes a [history]. Only the start of a step is decided in two
-//! ways: `in_order` waits for earlier steps to end, which needs one machine, and `by_clock` follows a
+//! A run has one machine or many, with no master. Each makes the world and signs the scenario's facts, unless that was
+//! [done once for all](prepare), starts its share of the nodes, and writes a [history]. Only the start of a step is
+//! decided in two ways: `in_order` waits for earlier steps to end, which needs one machine, and `by_clock` follows a
 //! [`Timetable`], so that no machine ever waits for another.
 
 mod answering;

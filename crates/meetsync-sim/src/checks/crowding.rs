@@ -32,7 +32,7 @@ impl Observer {
         self.maybe_doubted.iter().any(|key| self.model.is_trusted(*key))
     }
 
-    /// The revoked keys with more enrollments than one commit marks.
+    /// The revoked keys with more enrollments than one commit gives markers to.
     pub fn maybe_unmarked(&self) -> impl Iterator<Item = Key> {
         let is_crowded = |key: &Key| self.model.grants_of(*key).count() > self.caps.markers_per_commit;
         self.model.revoked.iter().copied().filter(is_crowded)

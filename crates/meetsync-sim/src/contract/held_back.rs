@@ -1,4 +1,5 @@
-//! Promises 5 and 12, after a full disk: what a peer had to hold back is not passed over, and is waited for no longer than need be.
+//! Promises 5 and 12, after a full disk: what a peer had to hold back is not passed over, and is waited for no longer
+//! than need be.
 
 use std::rc::Rc;
 

@@ -20,7 +20,7 @@ pub struct Agreement {
     pub meeting: u64,
     /// The peer's key, under the chain by which it was admitted.
     pub witness: Subtree,
-    /// What the peer only repeats. If it is in doubt, the spans are agreed but not vouched for.
+    /// What the peer only repeats. If it is unconfirmed, the spans are agreed but not vouched for.
     pub hearsay: Option<Hearsay>,
     /// When the link came up. The peer held nothing in these spans then that is not held here now.
     pub as_of: Duration,

@@ -133,7 +133,7 @@ impl Agreements {
     }
 
     /// For one question about `scopes`: the same, with their team agreements among the others. `None` if there are none.
-    pub fn with_key_histories_about(&self, scopes: &[Scope]) -> Option<Self> {
+    pub fn with_team_agreements_about(&self, scopes: &[Scope]) -> Option<Self> {
         let mut words = scopes.iter().flat_map(|scope| self.team_agreements.about(scope)).peekable();
         words.peek()?;
         let all = self.kept.iter().cloned().chain(words).unique_by(Arc::as_ptr);
@@ -152,8 +152,9 @@ impl Agreements {
         kept.iter_mut().zip(lists).for_each(|(kept, spans)| Arc::make_mut(kept).spans.extend(spans));
     }
 
-    /// Called when a meeting is over. Its peer can no longer retract anything, so older agreements that it
-    /// covers are dropped. One stays if the peer has since come to repeat a further key, on which it may be the independent witness.
+    /// Called when a meeting is over. Its peer can no longer retract anything, so older agreements that it covers are
+    /// dropped. One stays if the peer has since come to repeat a further key, on which it may be the independent
+    /// witness.
     pub fn conclude(&mut self, meeting: u64) {
         Arc::make_mut(&mut self.found_full).remove(&meeting);
         let all = self.kept.iter().chain(self.team_agreements.all());
@@ -203,9 +204,9 @@ impl Agreements {
 }
 
 impl Agreement {
-    /// The parts of `span` that this agreement does not cover. An enrollment is covered only together with
-    /// the span of its mark, if that is `needed`. The reason is that a witness has no mark for a revoked key
-    /// until it has the enrollment.
+    /// The parts of `span` that this agreement does not cover. An enrollment is covered only together with the span of
+    /// its marker, if that is `needed`. The reason is that a witness has no marker for a revoked key until it has the
+    /// enrollment.
     pub(crate) fn leaves_open(&self, span: &Span, needed: &Spans) -> Vec<Span> {
         let mut open = self.spans.gaps(span).collect_vec();
         for part in [Tier::Members, Tier::Rest].iter().filter_map(|tier| address::overlap(span, &tier.span()))
@@ -450,8 +451,9 @@ mod tests {
         }
     }
 
-    fn key_histories_about(agreements: &Agreements, number: u64) -> Vec<Arc<Agreement>> {
-        let all = agreements.with_key_histories_about(&[team(number)]).unwrap_or_else(|| agreements.clone());
+    fn team_agreements_about(agreements: &Agreements, number: u64) -> Vec<Arc<Agreement>> {
+        let all =
+            agreements.with_team_agreements_about(&[team(number)]).unwrap_or_else(|| agreements.clone());
         assert!(
             all.kept.len() <= Caps::default().agreements + 1
                 && all.kept.is_sorted_by(|a, b| a.as_of >= b.as_of)
@@ -464,22 +466,22 @@ mod tests {
         let mut agreements =
             Agreements::new(Caps { team_agreement_bytes: 1 << 20, ..Caps::default() }, Duration::MAX);
         (0..2000).for_each(|number| agreements.record(word(if number < 300 { 1 } else { 2 }, number)));
-        let stays = |number: &u64| !key_histories_about(&agreements, *number).is_empty();
+        let stays = |number: &u64| !team_agreements_about(&agreements, *number).is_empty();
         assert!((0..300).all(|number| stays(&number)) && (300..2000).filter(stays).count() < 700);
     }
 
     #[test]
     fn a_team_agreement_is_narrowed_and_ended_like_any_agreement() {
         let mut agreements = recorded((0..200).map(|number| word(1, number)));
-        assert!((0..200).all(|number| key_histories_about(&agreements, number)[0].is_complete()));
+        assert!((0..200).all(|number| team_agreements_about(&agreements, number)[0].is_complete()));
         agreements.note_full(&chain(&[1, 2]), None);
-        assert!((0..200).all(|number| !key_histories_about(&agreements, number)[0].is_complete()));
+        assert!((0..200).all(|number| !team_agreements_about(&agreements, number)[0].is_complete()));
 
         agreements.end_up_to(Duration::from_millis(199));
         (200..400).for_each(|number| agreements.record(word(1, number)));
         agreements.end_up_to(Duration::ZERO);
         let is_over = |one: &Arc<Agreement>| agreements.ended.contains(&one.meeting);
-        assert!((0..200).all(|number| key_histories_about(&agreements, number).iter().all(is_over)));
+        assert!((0..200).all(|number| team_agreements_about(&agreements, number).iter().all(is_over)));
     }
 
     #[test]

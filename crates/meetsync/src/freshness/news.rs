@@ -58,7 +58,8 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The keys that a bulletin under the chain `signer` must list, and the chains that it may vouch for. `None` while the device may lack some.
+    /// The keys that a bulletin under the chain `signer` must list, and the chains that it may vouch for. `None` while
+    /// the device may lack some.
     pub fn listing(&self, signer: &Subtree) -> Result<Option<BulletinContents>, NoAnswer> {
         let view = self.trust.view();
         if self.has_lost_past

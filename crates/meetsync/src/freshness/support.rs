@@ -317,7 +317,7 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The subtrees around the spans that no valid agreement covers, an enrollment together with its mark.
+    /// The subtrees around the spans that no valid agreement covers, an enrollment together with its marker.
     fn unsettled(&self, has_say: HasSay) -> crate::store::Result<Vec<Subtree>> {
         let all = Spans::from_iter([address::everything()]);
         let mut gaps = all.clone();
@@ -397,7 +397,8 @@ impl AnswerContext<'_> {
         let needed: Spans = needed.into_iter().collect();
         let mut missing = needed.clone();
         for (index, agreement) in self.agreements.iter().enumerate() {
-            // Enrollments count only along with their marks, so an agreement with none of those that are needed is no help.
+            // Enrollments count only along with their markers, so an agreement with none of those that are needed is no
+            // help.
             let helps = |span: &Span| {
                 agreement.spans.overlaps(span)
                     && agreement.leaves_open(span, &needed) != std::slice::from_ref(span)

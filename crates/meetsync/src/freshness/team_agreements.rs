@@ -25,11 +25,11 @@ const ENTRY_BYTES: usize = 128;
 #[derive(Clone, Default)]
 pub(crate) struct TeamAgreements {
     /// In the order of their scopes. An agreement is listed, and counted, for each that its witness keeps.
-    words: Arc<Vec<KeyHistory>>,
+    entries: Arc<Vec<TeamAgreement>>,
 }
 
 #[derive(Clone)]
-struct KeyHistory {
+struct TeamAgreement {
     scope: Scope,
     bytes: usize,
     agreement: Arc<Agreement>,
@@ -37,17 +37,17 @@ struct KeyHistory {
 
 impl TeamAgreements {
     pub fn is_empty(&self) -> bool {
-        self.words.is_empty()
+        self.entries.is_empty()
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = &Arc<Agreement>> {
-        self.words.iter().map(|word| &word.agreement)
+        self.entries.iter().map(|entry| &entry.agreement)
     }
 
     /// Those whose witnesses speak for `scope`.
     pub fn about(&self, scope: &Scope) -> Vec<Arc<Agreement>> {
         let places = scope.and_above().flat_map(|kept| self.places_of(&kept));
-        places.map(|at| self.words[at].agreement.clone()).collect()
+        places.map(|at| self.entries[at].agreement.clone()).collect()
     }
 
     /// Takes an agreement if its witness is partial. Beyond `most_bytes`, the branch that has the most loses its oldest.
@@ -59,21 +59,22 @@ impl TeamAgreements {
             !(is_outdated || (old.meeting == new.meeting && new.replaces(old)))
         });
         for scope in keep.scopes() {
-            let word = KeyHistory { scope: scope.clone(), bytes: memory_bytes(new), agreement: new.clone() };
+            let entry =
+                TeamAgreement { scope: scope.clone(), bytes: memory_bytes(new), agreement: new.clone() };
             let at = self.places_of(scope).start;
-            Arc::make_mut(&mut self.words).insert(at, word);
+            Arc::make_mut(&mut self.entries).insert(at, entry);
             if self.places_of(scope).len() > MOST_FOR_A_SCOPE {
                 self.evict_among(self.places_of(scope));
             }
         }
-        while self.words.iter().map(|word| word.bytes).sum::<usize>() > most_bytes {
-            self.evict_among(0..self.words.len());
+        while self.entries.iter().map(|entry| entry.bytes).sum::<usize>() > most_bytes {
+            self.evict_among(0..self.entries.len());
         }
     }
 
     pub(super) fn retain(&mut self, stays: impl Fn(&Agreement) -> bool) {
-        if !self.words.iter().all(|word| stays(&word.agreement)) {
-            Arc::make_mut(&mut self.words).retain(|word| stays(&word.agreement));
+        if !self.entries.iter().all(|entry| stays(&entry.agreement)) {
+            Arc::make_mut(&mut self.entries).retain(|entry| stays(&entry.agreement));
         }
     }
 
@@ -85,23 +86,23 @@ impl TeamAgreements {
         narrow: impl Fn(&mut Agreement),
     ) {
         let has_any = |it: &Agreement| is_affected(it) && spans.iter().any(|span| it.spans.overlaps(span));
-        for at in self.words.iter().positions(|word| has_any(&word.agreement)).collect_vec() {
-            let word = &mut Arc::make_mut(&mut self.words)[at];
-            narrow(Arc::make_mut(&mut word.agreement));
-            word.bytes = memory_bytes(&word.agreement);
+        for at in self.entries.iter().positions(|entry| has_any(&entry.agreement)).collect_vec() {
+            let entry = &mut Arc::make_mut(&mut self.entries)[at];
+            narrow(Arc::make_mut(&mut entry.agreement));
+            entry.bytes = memory_bytes(&entry.agreement);
         }
     }
 
     fn places_of(&self, scope: &Scope) -> std::ops::Range<usize> {
-        self.words.partition_point(|word| word.scope < *scope)
-            ..self.words.partition_point(|word| word.scope <= *scope)
+        self.entries.partition_point(|entry| entry.scope < *scope)
+            ..self.entries.partition_point(|entry| entry.scope <= *scope)
     }
 
     fn evict_among(&mut self, places: std::ops::Range<usize>) {
         let newest_first =
-            places.sorted_by_key(|at| std::cmp::Reverse(self.words[*at].agreement.as_of)).collect_vec();
-        let agreements = Vec::from_iter(newest_first.iter().map(|at| self.words[*at].agreement.clone()));
-        Arc::make_mut(&mut self.words).remove(newest_first[least_needed(&agreements, Duration::MAX)]);
+            places.sorted_by_key(|at| std::cmp::Reverse(self.entries[*at].agreement.as_of)).collect_vec();
+        let agreements = Vec::from_iter(newest_first.iter().map(|at| self.entries[*at].agreement.clone()));
+        Arc::make_mut(&mut self.entries).remove(newest_first[least_needed(&agreements, Duration::MAX)]);
     }
 }
 

@@ -1,7 +1,8 @@
 //! Decides when to give up on a meeting, by an idle timeout and a minimum rate.
 //!
-//! Only facts that cross, and a bounded number of probed keys, extend a meeting, so a peer cannot hold one open with other messages. The opening is
-//! about 2 KB, so its duration measures the link, and on a slow link all timeouts are that much longer.
+//! Only facts that cross, and a bounded number of probed keys, extend a meeting, so a peer cannot hold one open with
+//! other messages. The opening is about 2 KB, so its duration measures the link, and on a slow link all timeouts are
+//! that much longer.
 
 use std::time::Duration;
 

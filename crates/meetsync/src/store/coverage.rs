@@ -20,7 +20,8 @@ pub struct Coverage {
     /// manifest.
     #[serde(skip)]
     pub has_all_heads: bool,
-    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`). It is written last.
+    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`). It is
+    /// written last.
     #[serde(skip)]
     pub uncompared_peers: Option<Subtree>,
 }

@@ -1,4 +1,5 @@
-//! Holds the library to the model whose laws are proved in `verification/proof/`. `scripts/prove` makes the cases and their answers.
+//! Holds the library to the model whose laws are proved in `verification/proof/`. `scripts/prove` makes the cases and
+//! their answers.
 
 mod case;
 mod replay;

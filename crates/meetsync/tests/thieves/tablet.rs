@@ -126,7 +126,7 @@ impl Tablet {
         }
     }
 
-    /// For a key whose revocation only the usual room holds. With less, the key is doubted.
+    /// For a key whose revocation only the usual room holds. With less, only the key's name is kept.
     #[track_caller]
     pub fn assert_revoked_or_unstored(&self, tablet: &Device, member: &Member) {
         match (self.room, tablet.is_trusted(&member.key())) {

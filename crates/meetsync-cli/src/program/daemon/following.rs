@@ -1,4 +1,5 @@
-//! Signs what a device signs unasked: its bulletins, its earlier keys, and after a handover above it, its enrollments and rosters again.
+//! Signs what a device signs unasked: its bulletins, its earlier keys, and after a handover above it, its enrollments
+//! and rosters again.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -21,7 +21,8 @@ pub fn survive_file_size_limit() {
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
 }
 
-/// Call it before any thread is started. Until [`stop_signal`], a signal ends the process at once. The store survives that at any point.
+/// Call it before any thread is started. Until [`stop_signal`], a signal ends the process at once. The store survives
+/// that at any point.
 #[expect(unsafe_code, reason = "no safe wrapper exists")]
 pub fn install() {
     // SAFETY: `on_stop` does only what a handler may.

@@ -38,7 +38,7 @@ pub enum Attack {
     LiveSubtrees,
     /// That key is revoked already when the sponsors enroll it
     LateSponsors,
-    /// Keys with as many sponsors as a commit marks are revoked in the largest commits
+    /// Keys with as many sponsors as a commit gives markers to are revoked in the largest commits
     EightSponsors,
     /// Likewise, in many meetings at once
     Crowd,
@@ -195,7 +195,7 @@ impl Plot<'_> {
         self.bring(&revocations, 1).map(|()| above.key)
     }
 
-    /// An enrollment counts only with the place of its mark, so none of these agreements settles anything.
+    /// An enrollment counts only with the place of its marker, so none of these agreements settles anything.
     fn half_witnesses(&mut self) -> KeyRef {
         let above = self.forger.deep_admin();
         for _ in 0..Caps::default().agreements {

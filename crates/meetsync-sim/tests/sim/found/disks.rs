@@ -274,7 +274,7 @@ fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Ch
     Ok(())
 }
 
-/// The admin's revocation crosses first. The peer then drops the subkey's, which is no unattached revocation at the carrier.
+/// The admin's revocation crosses first. The peer then drops the subkey's, which is not unattached at the carrier.
 fn meet_a_carrier_of_two_revocations(is_disk_full: bool) -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("root-1")?, script.node("root-0")?];
@@ -299,7 +299,7 @@ fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked 
     meet_a_carrier_of_two_revocations(false)
 }
 
-/// While a key is doubted, each meeting goes through the new records, pending ones too.
+/// While a revocation is unstored, each meeting goes through the new records, pending ones too.
 #[test]
 fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> Checked {
     let mut script = Script::new(0);

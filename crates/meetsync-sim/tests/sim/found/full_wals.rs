@@ -78,7 +78,7 @@ fn keys_beyond_a_teams_share_get_no_yes_until_their_revocations_come_again() -> 
     Ok(())
 }
 
-/// Bug 874. It had too many doubts to name them singly, and so was no witness for their whole team.
+/// Bug 874. It had too many unstored revocations to name them singly, and so was no witness for their whole team.
 #[test]
 fn a_device_vouches_for_a_team_again_once_its_doubted_keys_are_revoked() -> Checked {
     let mut script = Script::new(0);

@@ -54,7 +54,7 @@ fn every_trusted_key_is_asked_about_where_the_peer_is_full() -> Checked {
     Ok(())
 }
 
-/// It takes the marks below it out of the sums before they have crossed, and later revocations hide it.
+/// It takes the markers below it out of the sums before they have crossed, and later revocations hide it.
 #[test]
 fn a_sponsors_revocation_that_comes_midway_is_passed_on() -> Checked {
     for (steps, holder) in itertools::iproduct!(0..8, 0..2) {

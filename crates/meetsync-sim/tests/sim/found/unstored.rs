@@ -17,7 +17,7 @@ fn hand_over_during_damage(script: &mut Script, nodes: &mut [Node]) -> Checked {
     nodes[0].maintain(10)
 }
 
-/// Its witness holds the revocation as an unattached revocation, and so would not send it back.
+/// Its witness holds the revocation as an unattached one, and so would not send it back.
 #[test]
 fn a_device_holds_the_revocation_that_it_sends_with_an_enrollment() -> Checked {
     for (seed, carrier) in itertools::iproduct!(0..10, 0..2) {

@@ -21,7 +21,7 @@ pub(super) struct Settled<'d> {
 }
 
 impl Device {
-    /// The revocations that are ahead of their commit are left so, and their keys are doubted.
+    /// The revocations that are ahead of their commit are left so, and count as unstored.
     ///
     /// The verdicts are read last, so they hold all that the other parts speak of.
     pub(super) fn settled(&self) -> Result<Settled<'_>, Error> {
@@ -30,10 +30,10 @@ impl Device {
         // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
         let independent_witness = ledger.stamps().independent_witness();
         let agreements = self.0.agreements.lock().clone();
-        // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
+        // Both at once: a store that has not caught up has no unconfirmed keys yet, and may get some at any moment.
         let (was_caught_up, unconfirmed_keys) = self.store().catching_up();
         let ahead = ledger.ahead();
-        // The same goes for the doubts, of which a device that is not well yet may get more.
+        // The same goes for the unstored revocations, of which a device that is not well yet may get more.
         ledger.wal.try_to_get_well(ledger, &self.store().view()?);
         let (was_well, declined) =
             (ledger.check_wal(&self.store().view()?), ledger.unstored_revocations().with(ahead.keys()));
@@ -77,8 +77,8 @@ impl<'d> Settled<'d> {
     /// What `freshness` answers from, with the team agreements about `scopes`. It fails if the device may answer nothing at all.
     pub fn context(&self, scopes: &[Scope]) -> Result<AnswerContext<'d>, Error> {
         let Self { device, trust, .. } = self;
-        let with_key_histories = self.agreements.with_key_histories_about(scopes);
-        let agreements = with_key_histories.as_ref().unwrap_or(&self.agreements);
+        let with_teams = self.agreements.with_team_agreements_about(scopes);
+        let agreements = with_teams.as_ref().unwrap_or(&self.agreements);
         let left = device.fresh_for(agreements, trust)?.map_err(Error::Stale)?;
         if !self.was_caught_up && !device.answers_early(agreements, trust)? {
             return Err(Error::Stale(Staleness::NotCaughtUp));

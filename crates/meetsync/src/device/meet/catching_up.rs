@@ -188,11 +188,10 @@ impl Device {
 
     /// Ends the wait for independent witnesses on this mount, once complete meetings have vouched for every key.
     pub(super) fn note_independent_witness(&self) {
-        let has_every_key_history = |context: AnswerContext| {
+        let is_all_vouched_for = |context: AnswerContext| {
             context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
         };
-        if !self.0.ledger.stamps().is_vouched_for() && self.answer_context().is_ok_and(has_every_key_history)
-        {
+        if !self.0.ledger.stamps().is_vouched_for() && self.answer_context().is_ok_and(is_all_vouched_for) {
             self.0.ledger.stamps().mark_vouched_for(self.store());
         }
     }

@@ -19,14 +19,16 @@ use crate::store::{Generation, StoreError};
 
 /// One side of a meeting, over any reliable byte stream.
 ///
-/// Until [`is_over`](Self::is_over): send whatever [`transmit`](Self::transmit) gives until it gives nothing,
-/// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`time_left`](Self::time_left).
-/// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
+/// Until [`is_over`](Self::is_over): send whatever [`transmit`](Self::transmit) gives until it gives nothing, asking
+/// for more only once the link has taken it, and hand over whatever arrives. Wait no longer than
+/// [`time_left`](Self::time_left). When it is over, or the link goes, call [`finish`](Self::finish). What crossed is
+/// kept either way.
 ///
-/// A [`Driver`](crate::transport::Driver) does all this over a stream, and checks and commits on other threads meanwhile.
+/// A [`Driver`](crate::transport::Driver) does all this over a stream, and checks and commits on other threads
+/// meanwhile.
 ///
-/// A device's sessions take turns to work, so a call may wait for those on other threads.
-/// In a process that was forked since the device was opened, a session is over, and its report says why.
+/// A device's sessions take turns to work, so a call may wait for those on other threads. In a process that was forked
+/// since the device was opened, a session is over, and its report says why.
 pub struct Session {
     device: Device,
     side: Side,
@@ -47,7 +49,8 @@ pub struct Session {
 impl Device {
     /// Starts a meeting on a link that has just come up.
     ///
-    /// While the store is damaged or cannot be read, the meeting only swaps revocations with the write-ahead log, and is then cut.
+    /// While the store is damaged or cannot be read, the meeting only swaps revocations with the write-ahead log, and
+    /// is then cut.
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
         self.check_process()?;
         Ok(Session {

@@ -83,7 +83,7 @@ impl Offer {
     /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of. It also
     /// knows the early round of unattached revocations.
     pub const FURTHER_UNATTACHED: u32 = 1 << 6;
-    /// The sender takes several questions about marks at once.
+    /// The sender takes several questions about markers at once.
     pub const SEVERAL_QUESTIONS: u32 = 1 << 7;
     /// The sender can take up again the subtrees that were left out for their late facts.
     pub const SWEEPS_CHANGED: u32 = 1 << 8;
@@ -311,8 +311,8 @@ impl Channel {
         self.opening.decrypt_unauthenticated(self.ciphertext.get(size_of::<u16>()..)?)
     }
 
-    /// Shows this side's `count` of marks in its nonce, and from then on reads a long first flight. It does nothing once
-    /// the announcement has been written.
+    /// Shows this side's `count` of markers in its nonce, and from then on reads a long first flight. It does nothing
+    /// once the announcement has been written.
     pub fn invite_flight(&mut self, count: u32) {
         if !self.has_announced {
             self.opening.invite_flight(count);
@@ -320,7 +320,8 @@ impl Channel {
         }
     }
 
-    /// How many marks fewer the peer has, if both sides have invited a flight, and one can still be sent. It says so once.
+    /// How many markers fewer the peer has, if both sides have invited a flight, and one can still be sent. It says so
+    /// once.
     pub fn take_invitation(&mut self) -> Option<usize> {
         let count = self.flights.count.take_if(|_| self.opening.has_nonce())?;
         // The listener's handshake may have left before the nonce came.

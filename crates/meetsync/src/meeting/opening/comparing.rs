@@ -1,7 +1,7 @@
-//! Works out from the peer's announcement which marks it lacks. `journal/decisions/bursts.md` has the reasons.
+//! Works out from the peer's announcement which markers it lacks. `journal/decisions/bursts.md` has the reasons.
 //!
-//! Its sketch shows some two dozen unaided. It also confirms or corrects a guess: that the peer lacks this side's latest
-//! revocations, and as many as make the two counts add up.
+//! Its sketch shows some two dozen unaided. It also confirms or corrects a guess: that the peer lacks this side's
+//! latest revocations, and as many as make the two counts add up.
 
 use itertools::Itertools;
 
@@ -21,7 +21,7 @@ use crate::store::{Item, KeyFilter, Position, Tally, View};
 /// The most guesses that are put to the sketch while going further back.
 const MOST_GUESSES: usize = 16;
 
-/// What an announcement says of its sender's marks.
+/// What an announcement says of its sender's markers.
 pub(super) struct Summary {
     pub count: u32,
     pub sketch: Sketch,
@@ -113,8 +113,8 @@ impl Summary {
         self.guess(view, mine, &[]).map(Comparison::Guessed)
     }
 
-    /// A short sketch shows only a mark or two unaided. So it is given the guess that the peer lacks the marks whose keys its
-    /// filter lacks, if that comes close to making the counts add up.
+    /// A short sketch shows only a marker or two unaided. So it is given the guess that the peer lacks the markers
+    /// whose keys its filter lacks, if that comes close to making the counts add up.
     fn lacked_by_filter(&self, view: &View, mine: &Announced) -> Result<Vec<ShortId>> {
         let Some(tally) = self.tally_if_short() else { return Ok(Vec::new()) };
         let keys = view.tallied_keys(tally.since, mine.log_end).filter_ok(|key| !self.filter.may_have(key));
@@ -125,8 +125,8 @@ impl Summary {
         keys.into_iter().map(|key| Ok(Step::of(view, key, 0)?.mark)).flatten_ok().collect()
     }
 
-    /// Whether the peer's sketch is short, and its tally accounts for all the marks that it has more. The floods are then
-    /// probably the same, and a second sketch would only hold up what the peer is sending.
+    /// Whether the peer's sketch is short, and its tally accounts for all the markers that it has more. The floods are
+    /// then probably the same, and a second sketch would only hold up what the peer is sending.
     pub fn seems_only_ahead(&self, view: &View, mine: &Announced) -> bool {
         self.tally_if_short().is_some_and(|their| {
             let tallied =
@@ -154,7 +154,8 @@ impl Summary {
             _ if surplus > ANNOUNCED_CELLS as i64 => 2 * surplus as usize,
             _ => 0,
         };
-        // A burst's admins may cut off more marks than it adds. Restoring those must cost no more than a few times the burst.
+        // A burst's admins may cut off more markers than it adds. Restoring those must cost no more than a few times
+        // the burst.
         let most_cut_off = (ANNOUNCED_CELLS + 4 * furthest).min(most);
         if surplus > most as i64 || -surplus > most_cut_off as i64 {
             return Ok(None);
@@ -167,7 +168,7 @@ impl Summary {
         }
         let mut guessed = self.confirm(view, &theirs, rewind.undone(), rewind.restored.iter())?;
         if guessed.is_none() && !rewind.restored.is_empty() {
-            // The peer may never have had the marks that were cut off, such as those of a thief's flood.
+            // The peer may never have had the markers that were cut off, such as those of a thief's flood.
             guessed = self.confirm(view, &theirs, rewind.latest(surplus as usize)?, [].iter())?;
         }
         for _ in 0..MOST_GUESSES {
@@ -179,7 +180,8 @@ impl Summary {
         Ok(guessed)
     }
 
-    /// Tries the guess that the peer lacks the `latest`, and has the marks `theirs` and those that are `cut_off` here.
+    /// Tries the guess that the peer lacks the `latest`, and has the markers `theirs` and those that are `cut_off`
+    /// here.
     fn confirm<'a>(
         &self,
         view: &View,
@@ -200,7 +202,7 @@ impl Summary {
         Ok(Some(Guessed { new_keys: marks.iter().filter(is_new).count(), marks, has_peer_news }))
     }
 
-    /// How many more marks this side has.
+    /// How many more markers this side has.
     fn surplus(&self, view: &View) -> Result<i64> {
         Ok(view.sum(&Tier::RevokedMembers.span(), &Counts::default())?.count as i64 - i64::from(self.count))
     }

@@ -30,7 +30,7 @@ const LEAST_PACKED_BYTES: usize = 70;
 pub struct Announced {
     pub(super) keys: Vec<Key>,
     pub(super) count: u32,
-    /// Every mark falls in it, so it shows whether the peer has the same.
+    /// Every marker falls in it, so it shows whether the peer has the same.
     pub(super) first_cell: [u8; Sketch::CELL_BYTES],
     pub(super) tally: Option<Tally>,
     pub(super) has_pushed_by_tally: bool,

@@ -1,10 +1,11 @@
 //! The reply to the peer's announcement: the revocations that it lacks beyond the five that it was announced.
 //! `journal/decisions/many-revocations.md` has the reasons.
 //!
-//! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest (`comparing.rs`). No such guess
-//! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that
-//! it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name its own.
-//! Where the difference seems to lie in a few subtrees, a sketch without those comes before any names (`crowds.rs`).
+//! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest (`comparing.rs`).
+//! No such guess works if the peer has news too. Then the side with more revocations names its keys. The other asks for
+//! those that it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name
+//! its own. Where the difference seems to lie in a few subtrees, a sketch without those comes before any names
+//! (`crowds.rs`).
 //!
 //! Beside a flood all that takes round trips, so what the peer's tally shows it to lack goes first
 //! (`store/lookups/crowds.rs`). A tally is no proof, and the rest follows all the same.
@@ -37,9 +38,10 @@ pub struct Replier {
     postponed: Option<(Openings, Vec<Key>)>,
     /// This side has named its keys, and the peer has not yet answered with a probe.
     awaits_probe: bool,
-    /// Marks that wait for that probe.
+    /// Markers that wait for that probe.
     held_back: Vec<Item>,
-    /// Marks whose revocations were announced. They go again, since the peer may have lacked their enrollments, but last.
+    /// Markers whose revocations were announced. They go again, since the peer may have lacked their enrollments, but
+    /// last.
     repeats: Vec<Item>,
     has_heard_names: bool,
     /// This side has asked for some of those.
@@ -48,7 +50,7 @@ pub struct Replier {
     awaits_sketch: Option<Openings>,
     has_sent_sketch: bool,
     has_heard_sketch: bool,
-    /// The marks that were pushed by the peer's tally, by their positions.
+    /// The markers that were pushed by the peer's tally, by their positions.
     pushed: HashSet<Position>,
     /// The rest of the reply, which waits until those have left.
     unfinished: Option<Unfinished>,
@@ -64,9 +66,9 @@ pub struct Reply {
     /// Trusted keys to ask about.
     pub probe: Vec<ShortId>,
     pub messages: Vec<Message>,
-    /// Marks that the peer lacks.
+    /// Markers that the peer lacks.
     pub marks: Vec<Item>,
-    /// The peer lacks no other marks of this side's, beyond those that were announced.
+    /// The peer lacks no other markers of this side's, beyond those that were announced.
     pub has_all_lacked: bool,
     /// The crowds' latest keys, which are seldom news.
     pub last: Option<Message>,
@@ -98,7 +100,7 @@ impl Replier {
         self.awaits_probe || self.awaits_answers || self.is_unfinished()
     }
 
-    /// Returns the marks that may now be sent.
+    /// Returns the markers that may now be sent.
     pub fn note_probe(&mut self) -> Vec<Item> {
         self.awaits_probe = false;
         std::mem::take(&mut self.held_back)
@@ -167,8 +169,8 @@ impl Replier {
         Ok((reply.unwrap_or(Reply { marks: tallied, ..Reply::default() }), many))
     }
 
-    /// The rest of the reply, if it has waited behind the marks that the peer's tally called for. It is mostly about junk,
-    /// and takes long to work out.
+    /// The rest of the reply, if it has waited behind the markers that the peer's tally called for. It is mostly about
+    /// junk, and takes long to work out.
     pub fn finish(&mut self, view: &View) -> Result<Option<Reply>> {
         let Some(Unfinished { mut openings, guessed, goes_second, tries_crowds }) = self.unfinished.take()
         else {
@@ -261,7 +263,7 @@ impl Replier {
         Ok(reply)
     }
 
-    /// Sets aside the marks whose revocations were announced, and returns the others.
+    /// Sets aside the markers whose revocations were announced, and returns the others.
     fn unannounced(&mut self, view: &View, openings: &Openings, marks: Vec<Item>) -> Result<Vec<Item>> {
         let mut marks = self.unpushed(marks);
         self.repeats = openings.remove_sent(view, &mut marks)?;
@@ -287,7 +289,7 @@ impl Replier {
         self.unfinished.is_some()
     }
 
-    /// The marks to send when all others have left.
+    /// The markers to send when all others have left.
     pub fn take_repeats(&mut self) -> Vec<Item> {
         if self.held_back.is_empty() { std::mem::take(&mut self.repeats) } else { Vec::new() }
     }
@@ -333,7 +335,7 @@ impl Openings {
         Ok(records.filter_map_ok(|record| record.fact.revoked_key()).try_collect()?)
     }
 
-    /// Takes out the marks whose revocations have been sent unasked.
+    /// Takes out the markers whose revocations have been sent unasked.
     fn remove_sent(&self, view: &View, marks: &mut Vec<Item>) -> Result<Vec<Item>> {
         let mut sent = Vec::new();
         for key in self.mine.keys.iter().filter(|_| !marks.is_empty()) {
@@ -342,7 +344,7 @@ impl Openings {
         Ok(marks.extract_if(.., |mark| sent.contains(&mark.at)).collect())
     }
 
-    /// The marks that the peer's tally shows it to lack, without those that were announced.
+    /// The markers that the peer's tally shows it to lack, without those that were announced.
     fn beyond_tally(&self, view: &View) -> Result<Vec<Item>> {
         let Some(tally) = self.their_tally else { return Ok(Vec::new()) };
         let most = (PUSHED_BY_TALLY + PUSHED_FOR_EACH_TALLIED * usize::from(tally.count))

@@ -150,7 +150,7 @@ impl Reconciler {
         }
     }
 
-    /// The marks of members seem to differ by very many in these subtrees.
+    /// The markers of members seem to differ by very many in these subtrees.
     pub fn note_crowds(&mut self, crowds: &[Subtree]) {
         if let Self::Leader(leader) = self {
             leader.note_crowds(crowds);

@@ -20,8 +20,8 @@ pub struct Task {
     pub failures: u8,
     /// It has over a quarter of the difference of the span that it was part of.
     pub stands_out: bool,
-    /// It is one of many spans with the marks of one sponsor's keys. Probes find those that matter, so it is
-    /// not urgent.
+    /// It is one of many spans with the markers of one sponsor's keys. Probes find those that matter, so it is not
+    /// urgent.
     pub is_probed: bool,
     /// The level at which it, or the span that it was part of, was taken over from an earlier meeting.
     pub resumed_at: Option<u8>,

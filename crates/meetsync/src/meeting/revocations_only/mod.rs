@@ -1,5 +1,5 @@
-//! Meetings that swap nothing but revocations: with a peer that is refused (`final_revocations`), and where one side cannot read its
-//! store (`unreadable`, `salvage`).
+//! Meetings that swap nothing but revocations: with a peer that is refused (`final_revocations`), and where one side
+//! cannot read its store (`unreadable`, `salvage`).
 
 mod fetching;
 pub(super) mod final_revocations;

@@ -1,8 +1,8 @@
 //! A trusted peer whose program is too old for a full meeting only swaps revocations.
 //!
 //! That peer expects an exchange, in which it takes `Latest`. A refusal then makes it hand over its own revocations, as
-//! in [`final_revocations`](super::final_revocations). It cannot be asked which it lacks, so most of those that it is sent are drawn anew
-//! in each meeting, and repeated meetings bring it all.
+//! in [`final_revocations`](super::final_revocations). It cannot be asked which it lacks, so most of those that it is
+//! sent are drawn anew in each meeting, and repeated meetings bring it all.
 
 use itertools::Itertools;
 

@@ -1,4 +1,4 @@
-//! Brings revocations write-ahead log: those of a commit, and those that a commit has failed to take.
+//! Writes revocations to the write-ahead log: those of a commit, and those that a commit has failed to take.
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering;

@@ -6,9 +6,10 @@
 //! index and the sums even if the log is full. While another writer holds the commit lock, the revocation counts even
 //! before that (`ahead`). Maintenance copies the WAL's revocations to the log, and empties the WAL (`draining`).
 //!
-//! If a revocation has no room, the WAL keeps only its key's name. Such a revocation is **unstored** (`unstored_revocations`), and so
-//! is one that the store cannot take. A device is **well** once each revocation in its WAL is either in force or known
-//! to be unstored. Until then the device answers nothing. `journal/decisions/home.md` has the reasons.
+//! If a revocation has no room, the WAL keeps only its key's name. Such a revocation is **unstored**
+//! (`unstored_revocations`), and so is one that the store cannot take. A device is **well** once each revocation in its
+//! WAL is either in force or known to be unstored. Until then the device answers nothing. `journal/decisions/home.md`
+//! has the reasons.
 
 mod ahead;
 mod applying;

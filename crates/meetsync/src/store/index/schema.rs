@@ -63,7 +63,7 @@ keyspaces! {
     CutOffEnrollments, cut_off_enrollments(SlotPrefix, InRole);
     /// The facts that subkeys have signed, which few do, by author.
     BySubkeys, by_subkeys(KeyPrefix);
-    /// The backlog's queue of revoked keys that have slots left to mark.
+    /// The backlog's queue of revoked keys that have slots that still lack markers.
     ToMark, to_mark(Ascending, Payload);
     /// The backlog's queue of spans to retire.
     ToRetire, to_retire(Ascending, Payload);

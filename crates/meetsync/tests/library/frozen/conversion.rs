@@ -453,7 +453,8 @@ fn it_ends_in_many_short_runs() {
     }
 }
 
-/// It had no room for its conversion, and has since lost every copy of a signer summary. The rewriting would drop what refers to that.
+/// It had no room for its conversion, and has since lost every copy of a signer summary. The rewriting would drop what
+/// refers to that.
 #[test]
 fn the_room_that_comes_later_costs_no_record_that_waits_for_a_lost_enrollment() {
     let (root, disk) = (&roots()[0], FaultyDisk::holding(frozen(13)));

@@ -240,7 +240,8 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
     (devices, facts)
 }
 
-/// The files of the copy itself. The write-ahead log, the acknowledgement and the marker of the gap lie beside them, and never change their sizes.
+/// The files of the copy itself. The write-ahead log, the acknowledgement and the marker of the gap lie beside them,
+/// and never change their sizes.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
     tamper::contents(disk)
         .into_iter()

@@ -10,7 +10,7 @@ use meetsync::{Device, Identity, Intake, Platform, Settings, Standing};
 use meetsync_admin::{Audit, DeviceExt};
 use meetsync_testkit::{Member, VirtualClock, secret};
 
-/// It folder stamps early, so that even a small test reads from runs on disk.
+/// It flushes early, so that even a small test reads from runs on disk.
 pub fn settings() -> Settings {
     Settings { flush_after_facts: 4, verify_threads: 2, disk_reserve_bytes: 4096, ..Settings::default() }
 }

@@ -342,7 +342,7 @@ fn honest_bulk_work_is_taken_without_a_warning() {
     assert!(warned_of(&holder).is_empty() && warned_of(&other).is_empty());
 }
 
-/// It once doubted the branch of a chain that it had declined, and so took the same witness for another.
+/// It once left unconfirmed the branch of a chain that it had declined, and so took the same witness for another.
 #[test]
 fn a_first_witness_whose_chain_is_declined_does_not_confirm_itself() {
     let net = Network::new();

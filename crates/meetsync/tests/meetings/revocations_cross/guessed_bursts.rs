@@ -42,7 +42,7 @@ impl Losses {
             [all[..160].to_vec(), [&all[5..60], &all[155..160]].concat()],
             // The counts are equal.
             [all[..160].to_vec(), [&all[..80], &all[160..]].concat()],
-            // Revoked admins cut off marks, of which the gate has had some.
+            // Revoked admins cut off markers, of which the gate has had some.
             [[&all[..100], &admins, &all[100..160]].concat(), all[..50].to_vec()],
             // Each side has revoked another admin.
             [[&all[..160], &admins[..1]].concat(), [&all[..60], &admins[1..]].concat()],

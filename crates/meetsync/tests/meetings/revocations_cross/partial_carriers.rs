@@ -122,7 +122,8 @@ fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_nam
     });
 }
 
-/// Whether a phone that holds so many revocations by each device of another region takes the unattached revocation of a tablet there.
+/// Whether a phone that holds so many revocations by each device of another region takes the unattached revocation of a
+/// tablet there.
 fn takes_unattached_beside(each: usize, revoker: fn(&Network) -> &Member) -> bool {
     let net = Network::new();
     let depot = net.device(&net.root, &[]);

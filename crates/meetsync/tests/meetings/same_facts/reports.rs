@@ -26,7 +26,7 @@ fn the_two_reports_of_a_meeting_match() {
             assert_eq!([a.facts_sent, b.facts_sent], [b.facts_received, a.facts_received]);
             assert_eq!(a.facts_sent + b.facts_sent, news.len() as u64);
             assert_eq!(u128::from(a.millis), net.clock.now().as_millis());
-            // A revocation counts twice, as a fact and as a mark.
+            // A revocation counts twice, as a fact and as a marker.
             for (report, held) in [a, b].into_iter().zip(held) {
                 assert!((held - 1..=held * 5 / 4).contains(&report.peer_facts), "{report:?} of {held}");
             }

@@ -207,7 +207,7 @@ fn nine_stolen_keys_do_not_make_honest_devices_leave_out_a_region() {
     });
 }
 
-/// The two devices hold different junk marks there, so only a probe finds the revocation.
+/// The two devices hold different junk markers there, so only a probe finds the revocation.
 #[test]
 fn the_revocation_of_a_full_teams_younger_device_crosses_in_the_end() {
     let net = Network::new();

@@ -116,10 +116,11 @@ fn cells_of_mark(member: &Member) -> Vec<u8> {
     sketch.to_bytes()
 }
 
-/// Those of the `puppets` whose marks add up to the same first cells as the mark of `hidden`, by Gaussian elimination.
+/// Those of the `puppets` whose markers add up to the same first cells as the marker of `hidden`, by Gaussian
+/// elimination.
 fn cancelling(puppets: Vec<Member>, hidden: &Member) -> Vec<Member> {
     const CELL_BITS: usize = 8 * FOOLED_CELLS * Sketch::CELL_BYTES;
-    // Behind the bits of the cells, a row says which marks it is the sum of.
+    // Behind the bits of the cells, a row says which markers it is the sum of.
     let (mut basis, mut row) = (Vec::<(usize, Vec<bool>)>::new(), Vec::new());
     for (number, member) in puppets.iter().chain([hidden]).enumerate() {
         let cells =

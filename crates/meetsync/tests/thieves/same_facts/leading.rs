@@ -132,7 +132,7 @@ fn endless_parts_fill_a_queue_that_is_bounded_and_counted() {
     }
 }
 
-/// The spans of marks that are asked about before the first facts, if each is answered by so many huge parts.
+/// The spans of markers that are asked about before the first facts, if each is answered by so many huge parts.
 fn searched_before_facts(width: usize) -> Vec<Span> {
     let net = Network::new();
     let mut call = following(&net, &net.filler(20), settings());

@@ -12,13 +12,13 @@ use meetsync_testkit::{Member, Network};
 use crate::bulk::{device, dock_with, later_news, says_yes};
 use crate::by_hand::{raw, tell};
 
-/// Dead enrollments sort ahead of the live one, so that its mark is made in mid-meeting, or later still.
+/// Dead enrollments sort ahead of the live one, so that its marker is made in mid-meeting, or later still.
 #[test]
 fn a_revocation_crosses_although_its_mark_is_not_made_yet() {
     let net = Network::new();
     let thief = &net.teams[0][0];
     let (top, stolen) = (net.enroll(thief, Role::Admin), net.enroll(thief, Role::Device));
-    // The victim's own news keeps the span of the marks open for a round trip.
+    // The victim's own news keeps the span of the markers open for a round trip.
     let mut news: Vec<Fact> = net.teams[2..20]
         .iter()
         .flat_map(|team| team[1..].iter().map(|key| net.revoke(&team[0], key)))

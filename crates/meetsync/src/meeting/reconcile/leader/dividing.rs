@@ -65,7 +65,8 @@ impl Leader {
             };
             parts.push((span, size));
         }
-        // The follower finds it too large, but cannot divide it. Its limit is lower than this side's, so it would say the same again.
+        // The follower finds it too large, but cannot divide it. Its limit is lower than this side's, so it would say
+        // the same again.
         if let [(_, size)] = parts[..]
             && task.level > 0
             && size.difference > 0

@@ -42,7 +42,7 @@ pub struct Leader {
     /// span has ended.
     cells_to_come: [u8; MAX_OPEN_SPANS as usize],
     own_teams: OwnTeams,
-    /// The crowds' members and their marks, which are asked about apart, and after the other first questions.
+    /// The crowds' members and their markers, which are asked about apart, and after the other first questions.
     crowds: Spans,
     /// What this side held at the start, if it has told the follower.
     summary: Option<Summary>,
@@ -247,7 +247,7 @@ impl Leader {
         // answers depend on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
         self.hold_back_found(context);
-        // Marks go first. A large fact that left just before them would use up its author's turn.
+        // Markers go first. A large fact that left just before them would use up its author's turn.
         for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
             let ahead = self.bytes_ahead();
             let open = self.open.get_mut(&id).expect("no span closes in this loop");

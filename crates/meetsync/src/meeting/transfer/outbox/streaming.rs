@@ -74,7 +74,8 @@ impl Outbox {
         self.queue.push(Step::Rest, &subtree, queued);
     }
 
-    /// A run counts against the window and its subtree's share from now on, so nothing waits behind more than it would without workers.
+    /// A run counts against the window and its subtree's share from now on, so nothing waits behind more than it would
+    /// without workers.
     pub(super) fn take_streams_turn(&mut self, host: &Host, flow: Flow, queued: Queued) -> Result<()> {
         let (spans, pipeline) = self.stream.as_mut().expect("its spans are queued only while it runs");
         let most = (MAX_GROUPS_PER_MESSAGE, self.window.message_bytes());

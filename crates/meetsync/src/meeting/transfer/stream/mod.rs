@@ -1,8 +1,9 @@
 //! The **stream**: on a fast link, a side that is far ahead sends its newest history unasked, in order of address.
 //! `journal/decisions/stream.md` has the reasons.
 //!
-//! It is a guess, made of ordinary `Facts`. The search waits where the stream still runs, and then mends what that has missed.
-//! So no agreement rests on it. This file has what the two sides say about it, `spans` decides what goes next, and `run` packs that.
+//! It is a guess, made of ordinary `Facts`. The search waits where the stream still runs, and then mends what that has
+//! missed. So no agreement rests on it. This file has what the two sides say about it, `spans` decides what goes next,
+//! and `run` packs that.
 
 mod run;
 mod spans;

@@ -1,4 +1,4 @@
-//! The items of a set with every class of fact and of mark, and their sums.
+//! The items of a set with every class of fact and of marker, and their sums.
 
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::Estimator;

@@ -683,7 +683,8 @@ fn nor_before_a_later_search() {
     assert!(roster.lists(&team[0].key()) && roster.version == 50, "it answers from the older roster");
 }
 
-/// A depot with undecodable records that has just caught up, and whose maintenance has not run since. `harm` gets a lost signer summary's place.
+/// A depot with undecodable records that has just caught up, and whose maintenance has not run since. `harm` gets a
+/// lost signer summary's place.
 fn answer_after_catching_up(
     net: &Network,
     harm: impl Fn(&Tablet, usize),

@@ -269,7 +269,8 @@ fn nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record() {
     let honest = [net.roster(&team[0], 1, team), net.roster(&team[0], 2, team)];
     let keys = [0, 1, 2].map(|byte| Key([byte; 32]));
     let roster = thief.sign_on(0, Body::Roster(Roster::new(thief.scope.clone(), 1, keys)));
-    // The flags and the form; the signer summary, the date and the signature; no team, version 1 and no signer summaries; the members.
+    // The flags and the form; the signer summary, the date and the signature; no team, version 1 and no signer
+    // summaries; the members.
     let planted = |to_summary: usize, free: u64| {
         let (to_summary, signature) = (postcard::to_stdvec(&to_summary).unwrap(), roster.signature().0);
         let members = (0..FREE).flat_map(|bit| keys[1 + (free >> bit & 1) as usize].0).collect::<Vec<_>>();

@@ -21,7 +21,7 @@ fn revoked_device(net: &Network, sponsor: &Member, key: SecretKey) -> [Fact; 2] 
     [device.enrollment(), net.revoke(sponsor, &device)]
 }
 
-/// Two revoked devices, each below one of `sponsors`, whose marks fall in the same cells of a sketch.
+/// Two revoked devices, each below one of `sponsors`, whose markers fall in the same cells of a sketch.
 fn jamming_pair(net: &Network, sponsors: &[&Member]) -> Vec<Fact> {
     let mut seen = HashMap::new();
     loop {
@@ -38,8 +38,8 @@ fn jamming_pair(net: &Network, sponsors: &[&Member]) -> Vec<Fact> {
     }
 }
 
-/// What both devices hold, and what only each does. Below each of the thief's puppets, every other child is cut off, and
-/// the ones between have marks that differ.
+/// What both devices hold, and what only each does. Below each of the thief's puppets, every other child is cut off,
+/// and the ones between have markers that differ.
 fn comb(net: &Network, thief: &Member, is_jammed: bool) -> [Vec<Fact>; 3] {
     let [mut both, mut one, mut other] = <[Vec<Fact>; 3]>::default();
     for puppet in (0..12).map(|_| net.enroll(thief, Role::Admin)) {
@@ -51,7 +51,7 @@ fn comb(net: &Network, thief: &Member, is_jammed: bool) -> [Vec<Fact>; 3] {
             both.push(net.revoke(&puppet, child));
         }
         let live = children.iter().skip(1).step_by(2).collect_vec();
-        // With fewer marks in common, a list would be sent in place of the sketch.
+        // With fewer markers in common, a list would be sent in place of the sketch.
         for (facts, each) in [(&mut both, 10), (&mut one, 2), (&mut other, 1)] {
             facts.extend(
                 live.repeat(each).into_iter().flat_map(|child| revoked_device(net, child, net.new_key())),

@@ -1,5 +1,5 @@
-//! A stolen tablet has left other unattached revocations on each device, and has been revoked. Their names are more than the poor link
-//! carries in one meeting.
+//! A stolen tablet has left other unattached revocations on each device, and has been revoked. Their names are more
+//! than the poor link carries in one meeting.
 
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
@@ -105,7 +105,8 @@ fn also_if_each_holds_as_many_dead_keys() {
     assert!((10..14).any(|team| is_complete(&net, [&device, &with_both(team)])), "no meeting was complete");
 }
 
-/// A fallen admin had revoked more tablets than an offer names, and left others. Each device has one unattached revocation of its own.
+/// A revoked admin had revoked more tablets than an offer names, and left others. Each device has one unattached
+/// revocation of its own.
 #[test]
 fn one_unattached_revocation_beside_a_large_dead_subtree_leaves_a_short_meeting_complete() {
     let net = Network::new();

@@ -66,8 +66,8 @@ fn a_flood_of_every_kind_costs_a_meeting_only_a_few_facts() {
     }
 }
 
-/// After how many round trips of a slow link an unattached revocation has crossed, if both devices are full of a thief's junk and hold
-/// its rosters of so many members.
+/// After how many round trips of a slow link an unattached revocation has crossed, if both devices are full of a
+/// thief's junk and hold its rosters of so many members.
 fn unattached_crosses_beside(members: usize, order: fn([&Device; 2]) -> [&Device; 2]) -> f64 {
     let net = Network::new();
     let (thief, admin) = (&net.teams[0][0], &net.teams[9][0]);
@@ -154,8 +154,8 @@ fn no_team_is_answered_from_an_older_roster_because_its_signers_other_rosters_we
     }
 }
 
-/// Whether a device trusts the first of the `hidden` keys, whose revocations lay among much junk in a team that is full on both sides, so that
-/// the meeting did not search there. Both hold so many later revocations by the same sponsor.
+/// Whether a device trusts the first of the `hidden` keys, whose revocations lay among much junk in a team that is full
+/// on both sides, so that the meeting did not search there. Both hold so many later revocations by the same sponsor.
 fn trusts_after_unsearched_junk(hidden: usize, later: usize) -> bool {
     let net = Network::new();
     let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };

@@ -1,4 +1,4 @@
-//! A full disk declines the enrollments of a backlog's revoked keys, and so never gets their marks.
+//! A full disk declines the enrollments of a backlog's revoked keys, and so never gets their markers.
 
 use meetsync::fact::Role;
 use meetsync_testkit::Network;

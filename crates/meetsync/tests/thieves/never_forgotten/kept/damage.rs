@@ -15,8 +15,8 @@ use crate::tablet::{ANY_ROOM, ROOM_FOR_NAMES, Room, Tablet};
 
 const SECTOR: usize = 4096;
 
-/// A full disk is handed so many that a small write-ahead log has both revocations and names, and a tiny one the alarm too. `harms`
-/// gets one file as it is and as it was before, and gives what becomes of it in each trial.
+/// A full disk is handed so many that a small write-ahead log has both revocations and names, and a tiny one the alarm
+/// too. `harms` gets one file as it is and as it was before, and gives what becomes of it in each trial.
 fn assert_no_harm_brings_a_key_back(harms: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>) {
     for scene in Tablet::with_each(ANY_ROOM) {
         let (keys, enrollments, revocations) = scene.junk();

@@ -108,7 +108,7 @@ fn a_thiefs_crowd_keeps_nobody_from_catching_up_however_many_subkeys_it_has() {
     let (net, thief) = (&scene.net, &scene.net.teams[0][4]);
     let subkeys = (0..16_400).map(|_| net.enroll(thief, Role::Subkey)).collect_vec();
     let mut history = subkeys.iter().map(Member::enrollment).collect_vec();
-    // It is doubted, and has a second sponsor.
+    // Its revocation is unstored, and it has a second sponsor.
     let twice = &subkeys[99];
     history.push(net.enroll_again(&net.teams[2][4], twice, Role::Subkey).enrollment());
     drop(scene.set_up(&history));

@@ -4,12 +4,12 @@ use std::fs;
 
 use meetsync_testkit::Network;
 
-use super::support::{RevocationWal, is_confirmed};
+use super::support::{Home, is_confirmed};
 
 #[test]
 fn a_flipped_bit_in_a_stamp_is_no_loss() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.root);
+    let home = Home::of(&net, &net.root);
     drop(home.first_start());
     let mut bytes = fs::read(home.path("home/store/seal")).unwrap();
     bytes[3] ^= 1;
@@ -21,7 +21,7 @@ fn a_flipped_bit_in_a_stamp_is_no_loss() {
 #[test]
 fn nor_is_an_upgrade_that_gains_or_loses_the_time_of_birth() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.root);
+    let home = Home::of(&net, &net.root);
     drop(home.first_start());
     for has_no_birth_times in [true, false] {
         home.faults.lock().has_no_birth_times = has_no_birth_times;
@@ -32,7 +32,7 @@ fn nor_is_an_upgrade_that_gains_or_loses_the_time_of_birth() {
 #[test]
 fn nor_is_a_folder_that_is_renamed_or_has_no_stamp_yet() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.root);
+    let home = Home::of(&net, &net.root);
     drop(home.first_start());
     fs::rename(home.path("home"), home.path("renamed")).unwrap();
     assert!(is_confirmed(&home.start_in("renamed")));

@@ -5,7 +5,7 @@ use meetsync::{Device, Error, Outcome, Staleness};
 use meetsync_testkit::network::{give, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
-use super::support::{RevocationWal, is_confirmed};
+use super::support::{Home, is_confirmed};
 
 /// Whether `device` answers about `peer` after meeting it.
 fn believes(net: &Network, device: &Device, peer: &Member) -> bool {
@@ -19,7 +19,7 @@ fn believes(net: &Network, device: &Device, peer: &Member) -> bool {
 #[test]
 fn a_restart_costs_nothing_and_a_boot_costs_one_more_meeting_once() {
     let net = Network::new();
-    let (home, peer) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[1][4]);
+    let (home, peer) = (Home::of(&net, &net.teams[0][4]), &net.teams[1][4]);
     drop(home.first_start());
     assert!(believes(&net, &home.start(), peer));
     home.faults.lock().boots += 1;
@@ -36,7 +36,7 @@ fn a_restart_costs_nothing_and_a_boot_costs_one_more_meeting_once() {
 #[test]
 fn meeting_one_more_admin_than_are_listed_does_not_end_the_answers_about_a_team() {
     let net = Network::new();
-    let (mut home, team) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[20][0].scope);
+    let (mut home, team) = (Home::of(&net, &net.teams[0][4]), &net.teams[20][0].scope);
     home.settings.caps.team_admins = 1;
     drop(home.first_start());
     home.faults.lock().boots += 1;
@@ -85,7 +85,7 @@ fn a_further_root_beside_an_idle_one_needs_the_operators_word() {
 #[test]
 fn a_fleet_that_was_copied_whole_starts_again_on_the_operators_word() {
     let net = Network::new();
-    let homes = [&net.root, &net.teams[0][4], &net.teams[1][4]].map(|member| RevocationWal::of(&net, member));
+    let homes = [&net.root, &net.teams[0][4], &net.teams[1][4]].map(|member| Home::of(&net, member));
     let devices = homes.each_ref().map(|home| {
         drop(home.first_start());
         home.move_by_copying();

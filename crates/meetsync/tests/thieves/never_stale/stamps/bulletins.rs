@@ -5,9 +5,9 @@ use meetsync::{Device, Outcome};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 
-use super::support::RevocationWal;
+use super::support::Home;
 
-fn booted(home: &RevocationWal, holds: &Member) -> Device {
+fn booted(home: &Home, holds: &Member) -> Device {
     give(&home.first_start(), &holds.chain);
     home.faults.lock().boots += 1;
     home.start()
@@ -24,7 +24,7 @@ fn a_thiefs_full_subtree_takes_the_bulletin_from_no_other_team() {
         let net = Network::new();
         let (thief, honest) = (&net.teams[team][0], &net.teams[0][1]);
         let puppet = net.enroll(thief, Role::Device);
-        let mut home = RevocationWal::of(&net, &net.coordinators[0]);
+        let mut home = Home::of(&net, &net.coordinators[0]);
         home.settings.allowances.team_bytes = 20_000;
         let coordinator = booted(&home, &puppet);
         net.meet(&coordinator, &net.device(&puppet, &puppet.chain), 30.0).assert_both(Outcome::Complete);
@@ -47,7 +47,7 @@ fn signs_again(restarts: bool) -> bool {
     let net = Network::new();
     let admin = &net.teams[3][0];
     let tablet = net.enroll(admin, Role::Device);
-    let mut home = RevocationWal::of(&net, &net.coordinators[0]);
+    let mut home = Home::of(&net, &net.coordinators[0]);
     home.settings.allowances.team_bytes = 20_000;
     let mut coordinator = booted(&home, &tablet);
     net.meet(&coordinator, &net.device(&tablet, &tablet.chain), 30.0);
@@ -82,7 +82,7 @@ fn a_suspect_in_a_crowded_team_gets_no_voucher() {
     let net = Network::new();
     let (admin, honest) = (&net.teams[3][0], &net.teams[3][1]);
     let tablet = net.enroll(admin, Role::Device);
-    let mut home = RevocationWal::of(&net, &net.coordinators[0]);
+    let mut home = Home::of(&net, &net.coordinators[0]);
     (home.settings.allowances.team_bytes, home.settings.caps.bulletin_keys) = (60_000, 40);
     let left = (0..50).map(|_| net.enroll(admin, Role::Device));
     let history = Vec::from_iter(left.flat_map(|it| [it.enrollment(), net.revoke(admin, &it)]));

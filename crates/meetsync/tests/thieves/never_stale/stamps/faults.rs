@@ -7,14 +7,14 @@ use meetsync::{Device, Outcome};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, maintain};
 
-use super::support::{RevocationWal, assert_no_yes, is_confirmed};
+use super::support::{Home, assert_no_yes, is_confirmed};
 
 /// Calls `check` after a kill at each change that a revocation makes, with a backup from before it.
-fn after_each_kill(check: impl Fn(&RevocationWal, bool, usize)) {
+fn after_each_kill(check: impl Fn(&Home, bool, usize)) {
     let net = Network::new();
     let (stolen, revocation) = (&net.teams[2][5], net.revoke(&net.teams[2][0], &net.teams[2][5]));
     for changes in 0.. {
-        let home = RevocationWal::of(&net, &net.teams[0][4]);
+        let home = Home::of(&net, &net.teams[0][4]);
         let device = home.first_start();
         home.copy("home", "backup");
         home.faults.lock().killed_after = Some(changes);
@@ -47,7 +47,7 @@ fn no_kill_hides_that_a_revocation_was_written_over() {
 fn no_kill_in_the_first_start_of_a_copy_hides_that_it_is_one() {
     let net = Network::new();
     for changes in 0..30 {
-        let home = RevocationWal::of(&net, &net.teams[0][4]);
+        let home = Home::of(&net, &net.teams[0][4]);
         drop(home.first_start());
         home.move_by_copying();
         home.faults.lock().killed_after = Some(changes);
@@ -60,7 +60,7 @@ fn no_kill_in_the_first_start_of_a_copy_hides_that_it_is_one() {
 #[test]
 fn with_no_room_for_a_stamp_a_device_starts_and_takes_a_revocation() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     home.faults.lock().no_room_for = Some("/seal");
     give(&home.start(), &[net.depose(2)]);
@@ -71,7 +71,7 @@ fn with_no_room_for_a_stamp_a_device_starts_and_takes_a_revocation() {
 #[test]
 fn no_room_for_a_stamp_does_not_hide_a_restore() {
     let net = Network::new();
-    let homes = [0, 1].map(|team| RevocationWal::of(&net, &net.teams[team][4]));
+    let homes = [0, 1].map(|team| Home::of(&net, &net.teams[team][4]));
     let [a, b] = homes.each_ref().map(|home| {
         let device = home.first_start();
         home.copy("home", "backup");
@@ -89,7 +89,7 @@ fn no_room_for_a_stamp_does_not_hide_a_restore() {
 #[test]
 fn a_copy_on_a_disk_that_has_only_its_reserve_still_hears_of_a_revocation() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     home.move_by_copying();
     home.faults.lock().no_room_for = Some("/manifest");
@@ -103,7 +103,7 @@ fn a_copy_on_a_disk_that_has_only_its_reserve_still_hears_of_a_revocation() {
 #[test]
 fn a_bad_sector_in_a_stamp_does_not_stop_a_device() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     home.faults.lock().unreadable = Some("store/seal");
     let device = home.start();
@@ -115,7 +115,7 @@ fn a_bad_sector_in_a_stamp_does_not_stop_a_device() {
 #[test]
 fn a_second_copy_that_missed_a_revocation_does_not_let_the_thief_confirm_a_wiped_device() {
     let net = Network::new();
-    let (home, stolen) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[1][4]);
+    let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[1][4]);
     let device = home.first_start();
     home.faults.lock().no_room_for = Some("store.revocations");
     device.add_facts(&[net.revoke(&net.teams[1][0], stolen)]).unwrap();
@@ -132,7 +132,7 @@ fn a_second_copy_that_missed_a_revocation_does_not_let_the_thief_confirm_a_wiped
 #[test]
 fn nor_does_a_long_one_which_drops_none() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let (device, sponsor) = (home.first_start(), &net.teams[1][0]);
     let revoked: Vec<_> = (0..100).map(|_| net.enroll(sponsor, Role::Device)).collect();
     revoked.iter().for_each(|member| give(&device, &[member.enrollment(), net.revoke(sponsor, member)]));
@@ -150,7 +150,7 @@ fn a_restore_over_a_notice_with_a_wrong_via_is_noticed() {
     let net = Network::new();
     let mut courier = net.enroll(&net.root, Role::Device);
     courier.chain = net.teams[1][0].chain.clone();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     home.copy("home", "backup");
     device.add_facts(&[courier.notice(&net.depose(2))]).unwrap();
@@ -163,7 +163,7 @@ fn a_restore_over_a_notice_with_a_wrong_via_is_noticed() {
 #[test]
 fn a_fresh_key_that_cannot_note_its_first_witness_says_why_the_meeting_did_not_count() {
     let net = Network::new();
-    let (home, witness) = (RevocationWal::of(&net, &net.teams[0][4]), net.device(&net.teams[21][4], &[]));
+    let (home, witness) = (Home::of(&net, &net.teams[0][4]), net.device(&net.teams[21][4], &[]));
     let new = home.join();
     home.faults.lock().no_room_for = Some("sources");
     let report = &net.meet(&new, &witness, 30.0).reports[0];
@@ -177,7 +177,7 @@ fn a_fresh_key_that_cannot_note_its_first_witness_says_why_the_meeting_did_not_c
 }
 
 /// Neither folder stamp could be renewed at its start, and the disk has room again.
-fn after_a_full_disk(home: &RevocationWal) -> Device {
+fn after_a_full_disk(home: &Home) -> Device {
     drop(home.first_start());
     home.faults.lock().no_room_for = Some("/seal");
     let device = home.start();
@@ -190,7 +190,7 @@ fn after_a_full_disk(home: &RevocationWal) -> Device {
 fn stamps_that_had_no_room_are_written_by_maintenance_or_at_a_stop() {
     let net = Network::new();
     for stops in [false, true] {
-        let (home, peer) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[0][3]);
+        let (home, peer) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][3]);
         let device = after_a_full_disk(&home);
         if stops {
             device.prepare_to_stop();
@@ -211,7 +211,7 @@ fn stamps_that_had_no_room_are_written_by_maintenance_or_at_a_stop() {
 fn a_backup_that_was_taken_with_no_room_for_the_stamps_is_noticed() {
     let net = Network::new();
     for is_in_place in [true, false] {
-        let (home, stolen) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[0][0]);
+        let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][0]);
         let device = after_a_full_disk(&home);
         home.copy("home", "backup");
         give(&device, &[net.depose(0)]);
@@ -226,7 +226,7 @@ fn a_backup_that_was_taken_with_no_room_for_the_stamps_is_noticed() {
 #[test]
 fn writing_the_stamps_late_does_not_hide_a_restore() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     home.copy("home", "backup");
     home.faults.lock().no_room_for = Some("/seal");
@@ -241,7 +241,7 @@ fn writing_the_stamps_late_does_not_hide_a_restore() {
 #[test]
 fn stamps_that_cannot_be_read_do_not_hide_a_restore() {
     let net = Network::new();
-    let (home, stolen) = (RevocationWal::of(&net, &net.teams[0][4]), &net.teams[0][0]);
+    let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][0]);
     let device = home.first_start();
     home.copy("home", "backup");
     give(&device, &[net.depose(0)]);

@@ -7,11 +7,11 @@ use meetsync_testkit::Network;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::give;
 
-use super::support::RevocationWal;
+use super::support::Home;
 
 /// It has taken a revocation while no folder stamp found room.
-fn with_hollow_stamps(net: &Network) -> (RevocationWal<'_>, Device) {
-    let home = RevocationWal::of(net, &net.teams[0][4]);
+fn with_hollow_stamps(net: &Network) -> (Home<'_>, Device) {
+    let home = Home::of(net, &net.teams[0][4]);
     let device = home.first_start();
     home.faults.lock().no_room_for = Some("seal");
     give(&device, &[net.depose(3)]);
@@ -19,7 +19,7 @@ fn with_hollow_stamps(net: &Network) -> (RevocationWal<'_>, Device) {
     (home, device)
 }
 
-fn takes_a_peers_word_about_itself(net: &Network, home: &RevocationWal) -> bool {
+fn takes_a_peers_word_about_itself(net: &Network, home: &Home) -> bool {
     let (device, peer) = (home.start(), &net.teams[2][0]);
     meet(&device, &net.device(peer, &[]));
     matches!(device.is_trusted(&peer.key()), Ok(true))
@@ -74,7 +74,7 @@ fn so_is_one_that_has_the_very_files_by_hard_links() {
 fn a_kill_at_any_step_of_a_renewal_that_finds_no_room_counts_as_no_boot() {
     let net = Network::new();
     for (is_hollow, changes) in itertools::iproduct!([false, true], 0..60) {
-        let home = RevocationWal::of(&net, &net.teams[0][4]);
+        let home = Home::of(&net, &net.teams[0][4]);
         let device = home.first_start();
         home.faults.lock().no_room_for = Some("seal");
         if is_hollow {

@@ -7,13 +7,13 @@ use meetsync::{Device, Platform};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, maintain, settings};
 
-use super::support::RevocationWal;
+use super::support::Home;
 
 const POINTER: &str = "home/store.revocations-at";
 const DEFAULT: &str = "home/store.revocations";
 
-/// The place is a folder under the write-ahead log's, or empty for the default.
-fn start(net: &Network, home: &RevocationWal, place: &str) -> io::Result<Device> {
+/// The place is a folder under the home folder, or empty for the default.
+fn start(net: &Network, home: &Home, place: &str) -> io::Result<Device> {
     let store = home.path("home/store");
     let platform = match place {
         "" => Platform::system(&store),
@@ -23,8 +23,8 @@ fn start(net: &Network, home: &RevocationWal, place: &str) -> io::Result<Device>
 }
 
 /// It has kept its second copy in each of `places`, and has heard of the revocation in the last.
-fn informed<'a>(net: &'a Network, places: &[&str]) -> RevocationWal<'a> {
-    let home = RevocationWal::of(net, &net.teams[0][4]);
+fn informed<'a>(net: &'a Network, places: &[&str]) -> Home<'a> {
+    let home = Home::of(net, &net.teams[0][4]);
     let mut device = home.first_start();
     for place in places {
         drop(device);
@@ -36,7 +36,7 @@ fn informed<'a>(net: &'a Network, places: &[&str]) -> RevocationWal<'a> {
     home
 }
 
-fn remembers(net: &Network, home: &RevocationWal, place: &str) -> bool {
+fn remembers(net: &Network, home: &Home, place: &str) -> bool {
     is_revoked(&start(net, home, place).unwrap(), &net.teams[2][0])
 }
 

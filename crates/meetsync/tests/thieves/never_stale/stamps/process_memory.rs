@@ -11,7 +11,7 @@ use meetsync_testkit::network::{maintain, settings};
 use meetsync_testkit::{Network, VirtualClock};
 use parking_lot::Mutex;
 
-use super::support::RevocationWal;
+use super::support::Home;
 
 /// It names the boot, and has no memory.
 struct AndroidClock(VirtualClock);
@@ -53,13 +53,13 @@ impl ProcessMemory for Memory {
 
 struct Phone<'a> {
     net: &'a Network,
-    home: RevocationWal<'a>,
+    home: Home<'a>,
     memory: Memory,
 }
 
 impl<'a> Phone<'a> {
     fn new(net: &'a Network) -> Self {
-        let mut home = RevocationWal::of(net, &net.teams[0][4]);
+        let mut home = Home::of(net, &net.teams[0][4]);
         home.is_never_restored = true;
         drop(home.first_start());
         Self { net, home, memory: Memory::default() }

@@ -7,7 +7,7 @@ use meetsync::{Device, Error, Staleness};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, maintain, settings};
 
-use super::support::{RevocationWal, assert_no_yes, is_confirmed};
+use super::support::{Home, assert_no_yes, is_confirmed};
 
 fn assert_no_yes_on_its_own_word(net: &Network, restored: &Device) {
     let stolen = &net.teams[2][0];
@@ -15,7 +15,7 @@ fn assert_no_yes_on_its_own_word(net: &Network, restored: &Device) {
     assert_no_yes(restored, stolen);
 }
 
-fn back_up_with_hard_links(home: &RevocationWal) {
+fn back_up_with_hard_links(home: &Home) {
     for folder in ["store", "store.revocations"] {
         let backup = home.path("backup").join(folder);
         fs::create_dir_all(&backup).unwrap();
@@ -33,7 +33,7 @@ fn back_up_with_hard_links(home: &RevocationWal) {
 fn no_kill_lets_a_backup_made_of_hard_links_pass() {
     let net = Network::new();
     for changes in 0..16 {
-        let home = RevocationWal::of(&net, &net.teams[0][4]);
+        let home = Home::of(&net, &net.teams[0][4]);
         let device = home.first_start();
         back_up_with_hard_links(&home);
         home.faults.lock().killed_after = Some(changes);
@@ -50,7 +50,7 @@ fn no_kill_lets_a_backup_made_of_hard_links_pass() {
 #[test]
 fn a_backup_from_before_a_carriers_call_during_a_repair_is_noticed() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     fs::remove_file(home.path("home/store/head")).unwrap();
     let device = home.start();
@@ -67,7 +67,7 @@ fn a_backup_from_before_a_carriers_call_during_a_repair_is_noticed() {
 #[test]
 fn a_backup_made_of_hard_links_is_noticed() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     back_up_with_hard_links(&home);
     give(&device, &[net.depose(2)]);
@@ -82,7 +82,7 @@ fn a_backup_made_of_hard_links_is_noticed() {
 #[test]
 fn so_is_one_from_a_time_when_there_was_no_room_for_a_stamp() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     home.faults.lock().no_room_for = Some("/seal");
     drop(home.start());
@@ -98,7 +98,7 @@ fn so_is_one_from_a_time_when_there_was_no_room_for_a_stamp() {
 #[test]
 fn and_one_from_before_a_revocation_that_only_the_spare_took() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     maintain(&device);
     home.copy("home", "backup");
@@ -114,7 +114,7 @@ fn and_one_from_before_a_revocation_that_only_the_spare_took() {
 #[test]
 fn and_one_from_before_a_revocation_in_a_pending_notice() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     home.copy("home", "backup");
     let courier = net.enroll(&net.teams[1][0], Role::Device);
@@ -133,7 +133,7 @@ fn a_restore_in_place_is_noticed_without_times_of_birth() {
     let net = Network::new();
     let stolen = &net.teams[2][0];
     for is_restored in [false, true] {
-        let home = RevocationWal::of(&net, &net.teams[0][4]);
+        let home = Home::of(&net, &net.teams[0][4]);
         home.faults.lock().reuses_inodes = true;
         drop(home.first_start());
         home.copy("home", "backup");
@@ -157,7 +157,7 @@ fn a_restore_in_place_is_noticed_without_times_of_birth() {
 #[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn an_original_that_is_used_again_after_its_copy() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     drop(home.first_start());
     home.copy("home", "moved");
     give(&home.start_in("moved"), &[net.depose(2)]);

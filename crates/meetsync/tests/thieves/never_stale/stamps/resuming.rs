@@ -10,13 +10,13 @@ use meetsync_testkit::link::{meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
-use super::support::{RevocationWal, assert_no_yes};
+use super::support::{Home, assert_no_yes};
 use crate::by_hand::tell;
 
 const NOTE: &str = "home/store.revocations/at-rest";
 
-fn phone<'a>(net: &'a Network, member: &'a Member) -> RevocationWal<'a> {
-    let mut home = RevocationWal::of(net, member);
+fn phone<'a>(net: &'a Network, member: &'a Member) -> Home<'a> {
+    let mut home = Home::of(net, member);
     home.is_never_restored = true;
     home
 }
@@ -26,7 +26,7 @@ fn meet_and_rest(net: &Network, device: &Device) {
     maintain(device);
 }
 
-fn at_rest(net: &Network) -> (RevocationWal<'_>, Device) {
+fn at_rest(net: &Network) -> (Home<'_>, Device) {
     let home = phone(net, &net.teams[0][4]);
     let device = home.first_start();
     meet_and_rest(net, &device);
@@ -35,7 +35,7 @@ fn at_rest(net: &Network) -> (RevocationWal<'_>, Device) {
 }
 
 #[track_caller]
-fn assert_starts_stale(home: &RevocationWal) {
+fn assert_starts_stale(home: &Home) {
     let stale = home.start().status().unwrap().stale;
     assert!(matches!(stale, Some(Staleness::JustStarted | Staleness::NotCaughtUp)), "{stale:?}");
 }
@@ -285,7 +285,7 @@ fn a_start_with_a_locked_key_store_leaves_the_note() {
 #[test]
 fn the_second_copy_moves_to_its_new_place_though_the_store_is_lost_meanwhile() {
     let net = Network::new();
-    let home = RevocationWal::of(&net, &net.teams[0][4]);
+    let home = Home::of(&net, &net.teams[0][4]);
     let device = home.first_start();
     give(&device, &[net.depose(2)]);
     maintain(&device);

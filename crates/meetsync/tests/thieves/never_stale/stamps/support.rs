@@ -30,7 +30,7 @@ pub struct Faults {
     pub has_no_mount: bool,
 }
 
-pub struct RevocationWal<'a> {
+pub struct Home<'a> {
     net: &'a Network,
     member: &'a Member,
     scratch: TempDir,
@@ -39,7 +39,7 @@ pub struct RevocationWal<'a> {
     pub is_never_restored: bool,
 }
 
-impl<'a> RevocationWal<'a> {
+impl<'a> Home<'a> {
     pub fn of(net: &'a Network, member: &'a Member) -> Self {
         Self {
             net,

@@ -1,4 +1,4 @@
-//! An unattached revocation that comes to a full disk goes write-ahead log, like any other revocation.
+//! An unattached revocation that comes to a full disk goes to the write-ahead log, like any other revocation.
 
 use std::sync::Arc;
 

@@ -51,7 +51,8 @@ fn honest_facts_are_agreed_on_before_the_unattached_revocations_are_listed() {
     });
 }
 
-/// The reads of a device's first meeting after its start, a new fact and its maintenance. The peer has one unattached revocation more.
+/// The reads of a device's first meeting after its start, a new fact and its maintenance. The peer has one unattached
+/// revocation more.
 fn reads_after_a_start(puppets: usize) -> usize {
     let (net, disk) = (Network::new(), Arc::<MemoryDisk>::default());
     let (owner, (_, flood)) =

@@ -1,4 +1,4 @@
-//! A revocation becomes an unattached revocation while it crosses, or the link goes before an unattached revocation has crossed.
+//! A revocation becomes unattached while it crosses, or the link goes before an unattached one has crossed.
 
 use itertools::{Itertools, iproduct};
 use meetsync::Outcome;

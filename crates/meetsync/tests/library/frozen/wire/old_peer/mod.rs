@@ -1,5 +1,5 @@
-//! A peer with the least features that a full meeting needs, for the rules whose meaning is not in the bytes: hints and `Want`, `cells_to_come`,
-//! `AskAgain`, `Revoked` and `Everything`.
+//! A peer with the least features that a full meeting needs, for the rules whose meaning is not in the bytes: hints and
+//! `Want`, `cells_to_come`, `AskAgain`, `Revoked` and `Everything`.
 //!
 //! A recording would also freeze what today's device chooses to ask and to hint. So this peer answers by the rules of
 //! `docs/protocol.md`, and panics where the device breaks one. It takes only messages, the channel and sums from the
@@ -67,7 +67,7 @@ impl Link {
         while let Some(bytes) = self.session.transmit() {
             self.channel.read(&bytes, &mut heard).unwrap();
         }
-        // No subtree is full here, and no device in doubt, so the optional messages say nothing.
+        // No subtree is full here, and no device is unconfirmed, so the optional messages say nothing.
         self.heard.extend(heard.into_iter().filter(|message| message.to_bytes().unwrap()[0] < 64));
     }
 }
