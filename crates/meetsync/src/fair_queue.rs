@@ -40,7 +40,7 @@ const HISTORY: usize = Rank::History as usize;
 const RANKS: usize = HISTORY + 1;
 /// How many bytes of a head start each rank has on history. It covers an ordinary burst of one signer's news.
 const HEAD_START_BYTES: [u64; RANKS] = [5632, 5120, 4608, 4096, 0];
-/// Among one key's own news, where it delays nobody else's, each rank has so many on the next.
+/// Among one key's own news, where it delays nobody else's, each rank has this many on the next.
 const OWN_HEAD_START_BYTES: u64 = 8 << 10;
 /// The bytes of one key's rank count so many times more for each better rank of its own that waits.
 const YIELDING_WEIGHT: u64 = 7;

@@ -39,7 +39,7 @@ pub struct Agreement {
     /// Whether every fact of the witness has crossed that both keep, outside full subtrees. Only the gap asks.
     #[serde(skip)]
     pub has_all_of_witness: bool,
-    /// The only scopes that the witness keeps. Its spans can grow beyond those, but its word does not.
+    /// The only scopes that the witness keeps. Its spans can grow beyond those, but what it vouches for does not.
     pub witness_keep: Option<crate::store::Keep>,
     /// The keys at the tops of those that are full only at the peer.
     pub skipped: Vec<Key>,

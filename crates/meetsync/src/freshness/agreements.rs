@@ -35,7 +35,7 @@ pub(crate) struct Agreements {
     found_full: Arc<HashMap<u64, SubtreeSet>>,
     /// The meetings whose agreements a refusal has ended. Like expired ones, they still count as an independent witness.
     pub ended: Arc<Vec<u64>>,
-    /// Whether a peer has refused this device since the start, for a fall that the facts bear out.
+    /// Whether a peer has refused this device since the start, because of a revocation that the facts bear out.
     pub was_refused: bool,
     /// The keys that a peer above them has called revoked, each with the end of that meeting, latest first.
     pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,

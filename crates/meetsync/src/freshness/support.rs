@@ -63,7 +63,7 @@ impl AnswerContext<'_> {
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }
 
-    /// Takes `support` away if it is older than an admin's word that a key down to `grant` is revoked.
+    /// Takes `support` away if it is older than an admin's report that a key down to `grant` is revoked.
     fn unless_called_revoked(&self, grant: &Grant, support: Support) -> Support {
         let index = support?;
         match self.called_revoked_since(index).find_map(|called| called.key_on(grant)) {

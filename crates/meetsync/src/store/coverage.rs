@@ -31,7 +31,7 @@ pub struct Coverage {
 pub struct Keep(Arc<[Scope]>);
 
 impl Keep {
-    /// It is part of the protocol. An agreement has room for the spans of so many.
+    /// It is part of the protocol. An agreement has room for the spans of this many.
     pub const MAX_SCOPES: usize = 8;
 
     /// `None` if one of `scopes` holds everything, or there are none.

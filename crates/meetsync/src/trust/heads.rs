@@ -17,7 +17,7 @@ use crate::store::{Position, Result, RosterHead, Subtree, SubtreeSet, Topic};
 
 /// No setting makes a list longer than this.
 pub(crate) const MAX_LISTED_HEADS: usize = 1 << 16;
-/// An admin is first read up to so many heads and enrollments of admins, and then up to so many times as many.
+/// An admin is first read up to this many heads and enrollments of admins, and then up to this many times as many.
 const FIRST_READ: usize = 2;
 const GROWTH: usize = 4;
 /// An unread admin's sample exceeds her steps by this part, so that it stays too large if a few steps are freed.

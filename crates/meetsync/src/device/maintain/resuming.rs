@@ -1,8 +1,9 @@
-//! Lets a killed app go on answering: at rest the device notes its agreements, and the next start takes them back.
+//! Lets a killed app go on answering: an idle device saves its agreements in a note, and the next start takes them
+//! back.
 //!
-//! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the folder stamps, the log and
-//! all that the device knows itself to lack, and is dropped unless the start finds the same. `ingest/note.rs` keeps the file
-//! away while anything arrives, and `journal/decisions/resuming.md` has the reasons.
+//! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the folder stamps,
+//! the log and all that the device knows itself to lack, and is dropped unless the start finds the same.
+//! `ingest/note.rs` keeps the file away while anything arrives, and `journal/decisions/resuming.md` has the reasons.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,7 +88,7 @@ impl Device {
         self.0.ledger.note.as_ref().is_some_and(Note::is_due)
     }
 
-    /// Writes the note, if the device is at rest and has none that holds. A failure costs a meeting after the next kill.
+    /// Writes the note, if the device is idle and has no valid one. A failure costs a meeting after the next kill.
     pub(in crate::device) fn note_rest(&self) {
         let Some(note) = &self.0.ledger.note else { return };
         let Some(rest) = note.rest() else { return };

@@ -11,9 +11,9 @@ use crate::meeting::{Agreement, OwnChains, Warning};
 use crate::trust::Trust;
 
 impl Device {
-    /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
-    /// kept its other revocations to itself. So no earlier agreement may answer, even once another chain admits the device.
-    /// A key above the device needs no proof, since it could as well have revoked it.
+    /// A peer has refused this device, and has shown that the `own` chains are cut off. If the facts bear that out, the
+    /// peer has kept its other revocations to itself. So no earlier agreement may answer, even once another chain
+    /// admits the device. A key above the device needs no proof, since it could as well have revoked it.
     pub(in crate::device) fn note_refusal(&self, own: &OwnChains) {
         let ends_up_to = || -> Result<Option<Duration>, Error> {
             let (trust, declined) = (self.trust()?, self.0.ledger.unstored_revocations());
@@ -22,7 +22,7 @@ impl Device {
             }
             for chain in &own.chains {
                 if !trust.is_live(chain)? || declined.is_on(chain) {
-                    // Or links that were opened before the fall could end each later agreement too.
+                    // Otherwise links that were opened before the revocation could end each later agreement too.
                     return Ok(Some(own.as_of));
                 }
             }

@@ -22,7 +22,7 @@ use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Spans, Tier};
 use crate::store::{Position, Subtree, Topic, View};
 
-/// So many pages are asked for or on their way at a time. That keeps a radio busy, and a cut wastes few lists.
+/// This many pages are asked for or on their way at a time. That keeps a radio busy, and a cut wastes few lists.
 const PAGES_AT_ONCE: usize = 3;
 /// And none while so many heads are expected, and one more for each that has come. A weak link carries about two pages in
 /// a meeting, and further lists would be wasted.

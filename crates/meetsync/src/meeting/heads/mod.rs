@@ -33,7 +33,7 @@ use crate::freshness::CoveredHeads;
 use crate::store::Subtree;
 use crate::store::address::Tier;
 
-/// History waits for the first bytes, and then for so many for each head. A thief's long heads get no more.
+/// History waits for the first bytes, and then for this many for each head. A thief's long heads get no more.
 const FIRST_BYTES: u64 = 32 << 10;
 const BYTES_PER_HEAD: u64 = 256;
 
@@ -288,7 +288,7 @@ impl Heads {
         };
         let mut lean =
             if let (Lean::Comparing(it), true) = (&mut self.lean, self.is_lean) { Some(it) } else { None };
-        // A partial peer stops waiting on that word, so no head may be left that could have to be sent again.
+        // A partial peer stops waiting on that message, so no head may be left that could have to be sent again.
         let may_finish = !(lean.is_some() && offering.is_serving && outbox.has_unsettled_heads());
         let mut due = Vec::from_iter(may_finish.then(|| offering.finish_serving(outbox)).flatten());
         // The side that is ahead learns little from the peer's lists, so they wait while its own heads cross.

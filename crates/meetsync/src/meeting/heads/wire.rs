@@ -16,7 +16,7 @@ pub const LEAN_NUMBER: u8 = 77;
 /// A page's number is one byte, and so is a head's place in its page.
 pub const MAX_PAGES: usize = 256;
 pub const MAX_PAGE_HEADS: usize = 256;
-/// After `Common`, an index of so many pages is followed by their lists. They hold about all that a sketch can find.
+/// After `Common`, an index of this many pages is followed by their lists. They hold about all that a sketch can find.
 pub const UNASKED_PAGES: usize = 6;
 
 /// A page with a later turn lies beyond its subtree's even share of a list of 32,768 heads.

@@ -16,10 +16,10 @@ use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::View;
 
 pub const NUMBER: u8 = 84;
-/// So many are named. Earlier ones cross with the search, the heads or the news, which may take a longer meeting.
+/// This many are named. Earlier ones cross with the search, the heads or the news, which may take a longer meeting.
 pub const NAMES: usize = 48;
-/// And so many from below one child of a root. A thief would otherwise fill all the places that others leave, and its rosters
-/// would take the link during the first steps of the search.
+/// And this many from below one child of a root. A thief would otherwise fill all the places that others leave, and its
+/// rosters would take the link during the first steps of the search.
 const NAMES_OF_REGION: usize = 12;
 /// A link is slow if the dialer's first flight took this long. A first window of facts then takes most of a short meeting.
 const SLOW_FLIGHT: Duration = Duration::from_millis(150);

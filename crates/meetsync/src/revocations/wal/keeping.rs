@@ -201,7 +201,7 @@ impl RevocationWal {
     /// Returns whether any was new, and had room.
     fn keep_names(&self, state: &mut State, dropped: Vec<(Name, Stake)>) -> bool {
         let mut has_named = false;
-        // All that an enrollment or the operator has paid for fare alike.
+        // The revocations that are prepaid by an enrollment, and the operator's, are treated alike.
         let class = |stake: Stake| {
             if matches!(stake, Stake::Unpaid | Stake::Unjudged(_)) { stake } else { Stake::CutOff }
         };

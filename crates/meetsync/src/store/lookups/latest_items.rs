@@ -13,10 +13,11 @@ use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Date, Fact, Key, Roster};
 use crate::store::{Position, Result, View};
 
-/// So many of each kind outlast a thinning, and so many a restart.
+/// This many of each kind outlast a thinning, and this many a restart.
 const KEPT: usize = 256;
 const WRITTEN: usize = 40;
-/// So many facts of one commit are compared with the rosters before them. A bulk load must not pay a search for each.
+/// This many facts of one commit are compared with the rosters before them. A bulk load must not make a search for
+/// each.
 const COMPARED_IN_COMMIT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount)]

@@ -122,7 +122,8 @@ impl Leader {
             [Tier::RevokedMembers.span(), Tier::Members.span(), rest].map(|span| Task::new(span, Step::Rest));
         self.resume(context, &mut first);
         for task in first {
-            // With a partial device the others wait for the first answer, which pays for the scopes in an idle meeting.
+            // With a partial device the others wait for the first answer, which makes up for the bytes of the scopes in
+            // an idle meeting.
             if context.is_limited() && task.tier() > Tier::RevokedMembers {
                 self.push(Task { level: u8::from(task.tier() > Tier::Members), ..task });
             } else {

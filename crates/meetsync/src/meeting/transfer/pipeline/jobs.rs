@@ -9,7 +9,7 @@ use crate::meeting::transfer::reader::BatchPlan;
 use crate::meeting::{Failure, Fault, Host};
 use crate::store::{Generation, StoreError};
 
-/// A commit waits for the batches behind it until it has so many full ones.
+/// A commit waits for the batches behind it until it has this many full ones.
 const BATCHES_PER_COMMIT: usize = 3;
 
 /// How a thread sizes and checks its batches.
