@@ -61,8 +61,8 @@ def lie(events: list[Event], judge: Judge) -> list[str]:
     pick(calls, lambda call: call["path"] == "audit" and call["n"].startswith("laggard"),
          "promise 10: whole devices end with the same verdicts")["reply"]["verdicts_digest"] = "0" * 64
     pick(rosters, lambda call: call["is_final"], "promise 10: it answers in the end")["reply"] = {"error": {"code": "stale", "stale": {"reason": "expired"}}}
-    pick(rosters, lambda call: "quiet" in call["args"]["team"],
-         "promise 12: a roster is not_kept only below another scope's conflict")["reply"] = {"error": {"code": "stale", "stale": {"reason": "not_kept"}}}
+    pick(rosters, lambda call: judge.devices[call["n"]].keeps(call["args"]["team"]),
+         "promise 12: a roster is not_kept only in another scope, after a conflict or an old peer")["reply"] = {"error": {"code": "stale", "stale": {"reason": "not_kept"}}}
     pick(current, lambda event: event.get("is_whole") and len(judge.devices[event["n"]].lives) == 1,
          "promise 1: an acknowledged fact outlasts a restart")["ids"].pop(1)
 

@@ -42,6 +42,7 @@ class Device:
     # When each fault that lasts began, and when each last ended.
     began: dict[str, float] = field(default_factory=dict)
     ended: dict[str, float] = field(default_factory=dict)
+    first_met_old: float = math.inf
     # The rosters that it has lost or declined, as a log and its time, and until when it must wait for them.
     missed: list[tuple[Log, float, float]] = field(default_factory=list)
 
@@ -63,9 +64,13 @@ class Judge:
         self.counts, self.alarms = collections.Counter[str](), collections.defaultdict[str, list[Event]](list)
         self.devices, self.by_key = collections.defaultdict[str, Device](Device), dict[str, Device]()
         self.spoiled, self.audits = set[str](), dict[str, Event]()
+        old = {event["key"] for event in events if event["e"] == "start" and event["is_old"]}
         for event in events:
             if event["e"] == "arrivals":
                 self.devices[event["n"]].listings.append(event)
+            elif event["e"] == "meeting" and event["report"]["peer"] in old:
+                device = self.devices[event["n"]]
+                device.first_met_old = min(device.first_met_old, event["ended"] - event["report"]["millis"] / 1000)
         steps = {"start": self.start, "stopped": self.stop, "fault": self.suffer, "over": self.recover, "arrivals": self.take_listing,
                  "meeting": self.meet, "call": self.take_call}
         for event in events:
@@ -203,8 +208,8 @@ class Judge:
             self.check("promise 10: it answers in the end", reason in (None, "not_kept"), call)
         if reason == "not_kept" and call["path"] == "roster":
             states = self.states(device, call)
-            is_true = not device.keeps(team) and (not states or any(view.roster(team)[1] for view in states))
-            self.check("promise 12: a roster is not_kept only below another scope's conflict", is_true, call)
+            is_true = not device.keeps(team) and (not states or device.first_met_old < call["t"] or any(view.roster(team)[1] for view in states))
+            self.check("promise 12: a roster is not_kept only in another scope, after a conflict or an old peer", is_true, call)
         elif reason == "facts_missed":
             self.check("promise 12: facts_missed follows a full disk or a loss", device.was("full", 0) or len(device.lives) > 1, call)
         elif not reason:
@@ -263,7 +268,7 @@ class Judge:
         hold_against("an answer honours what the peers of finished meetings held", (life.carried, time))
         if team:
             is_below_conflict = any(view.plus((life.carried, time)).roster(team)[1] for view in states)
-            hold_against("limit A: below a conflict, " * is_below_conflict + "it honours the replaced rosters that those peers held",
+            hold_against("below a conflict, " * is_below_conflict + "it honours the replaced rosters that those peers held",
                          (life.carried, time), (life.replaced, time))
         if said is False or not team:
             return
