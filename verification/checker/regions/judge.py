@@ -15,6 +15,7 @@ Event = dict[str, Any]
 LOSSES_OF_THE_STORE, LOSSES_OF_BOTH = ("wipe", "old-store"), ("new-disk", "old-folder")
 YES = ("trusted", "allowed")
 OLD_PEER = "a peer of the earlier release held a later roster (bug 9900)"
+BELOW_A_CONFLICT = "it answers from below a conflict, without a version that no partial peer carries (bug 10001)"
 
 
 class Rules:
@@ -266,6 +267,6 @@ class Judge:
             self.counts[f"answers as the twin's, {where}"] += 1
             self.require(said is not True or follows_with(twin.with_old | missed) or self.kinds[device]["is_old"] or self.keeps(device, team), OLD_PEER, call)
         elif self.keeps(device, team) and follows_with(0) and follows_from_heads(twin.facts | missed):
-            self.counts["broken under limit A: answers from below a conflict, whose earlier versions no partial peer carries"] += 1
+            self.require(False, BELOW_A_CONFLICT, call)
         else:
             self.require(False, "it answers without a roster that it has lost or declined" if follows_with(twin.facts) else "its twin answers otherwise", call)
