@@ -61,7 +61,7 @@ It adds no message, and no byte to the opening.
 The first rule needed four more to be safe.
 
 - **A device shortens its sketch only if its last admitted peer sent a tally, and had other revocations.** That is one bit in memory, and it is off after a start. So a device among peers of 0.2.0 never does, and a flood that has settled costs no sketch, although it counts as a flood for about a day.
-- **The ten are one packed sequence, and one commit.** A device that cannot read its store keeps them as one record. [Early reading](reading-early.md) leaves the first four for the tag if more than one of them is news, and takes them if the link is cut. A taker that lacks just one of the four and also some of the six makes two commits.
+- **The ten are one packed sequence, and one commit.** A device that cannot read its store keeps them as one record. [Early reading](reading-early.md) leaves the first four for the tag if more than one of them is news, and takes them when the meeting ends if the tag has not come. On a link that goes silent, that is up to 10 s later. A taker that lacks just one of the four and also some of the six makes two commits.
 - **A short sketch is given a guess:** that the peer lacks what its filter lacks.
 - **A taker whose shortfall in revocation markers equals its shortfall by the tallies sends no second sketch.** The floods are then probably equal.
 

@@ -65,25 +65,31 @@ impl Meeting {
 
     /// Takes the revocations of an announcement that is still arriving, or whose link `is_cut`.
     pub(in crate::meeting) fn hear_early(&mut self, host: &Host, is_cut: bool) {
-        if self.state.uses_store()
-            && let Some(revocations) =
-                self.common.announcements.early.read(host, &self.common.channel, is_cut)
-        {
-            self.run_step(host, |meeting| meeting.take_announced(host, revocations));
+        let Announcements { early, has_heard, .. } = &mut self.common.announcements;
+        let read = self.state.uses_store().then(|| early.read(host, &self.common.channel)).flatten();
+        let is_tag_lost = is_cut && !*has_heard;
+        if let Some(revocations) = read.or_else(|| is_tag_lost.then(|| early.take_waiting()).flatten()) {
+            // The meeting may have timed out or failed, and then takes no step. The session commits what is queued.
+            self.queue_announced(host, revocations);
+            self.run_step(host, |meeting| meeting.commit_pushed_if_alone(host));
         }
     }
 
     pub(super) fn take_announced(&mut self, host: &Host, revocations: Vec<Fact>) -> Result<()> {
+        self.queue_announced(host, revocations);
+        self.commit_pushed_if_alone(host)
+    }
+
+    fn queue_announced(&mut self, host: &Host, revocations: Vec<Fact>) {
         self.common.announcements.heard_keys.extend(revocations.iter().filter_map(Fact::revoked_key));
         self.common.pipeline.queue_pushed(host, revocations);
-        self.commit_pushed_if_alone(host)
     }
 
     pub(in crate::meeting) fn answer_announcement(&mut self, host: &Host) -> Result<()> {
         let Some(exchange) = self.state.exchange_mut() else { return Ok(()) };
         if let Some(theirs) = self.common.announcements.unanswered.take_if(|_| self.common.channel.is_live())
         {
-            let mine = self.common.announcements.announced.take();
+            let mine = self.common.announcements.announced.take().map(|mine| mine.known_to(&theirs));
             host.last_peer.note(mine.as_ref(), &theirs);
             exchange.answer(host, mine, &theirs)?;
         }

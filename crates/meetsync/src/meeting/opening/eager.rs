@@ -29,6 +29,8 @@ const LEAST_PACKED_BYTES: usize = 70;
 #[derive(Default)]
 pub struct Announced {
     pub(super) keys: Vec<Key>,
+    /// So many of those lay ahead of the sketch.
+    pub(super) leading_keys: usize,
     pub(super) count: u32,
     /// Every marker falls in it, so it shows whether the peer has the same.
     pub(super) first_cell: [u8; Sketch::CELL_BYTES],
@@ -58,7 +60,7 @@ pub fn announce(view: &View, last_peer: &LastPeer) -> store::Result<(Announcemen
     };
     let mut packer = Packer::new(view);
     let mut keys = pack_more(view, &mut packer, view.recently_revoked()?, room)?;
-    let latest = packer.bytes.clone();
+    let (latest, leading_keys) = (packer.bytes.clone(), keys.len());
     // Beside a filter, a whole sketch that begins with the prefix would be misread.
     if filter != KeyFilter::EMPTY
         && (last_peer.calls_for_short_sketch() || cells.starts_with(&short_sketch::PREFIX))
@@ -76,7 +78,15 @@ pub fn announce(view: &View, last_peer: &LastPeer) -> store::Result<(Announcemen
     };
     Ok((
         announcement,
-        Announced { keys, count, first_cell, tally, log_end: view.end(), ..Announced::default() },
+        Announced {
+            keys,
+            leading_keys,
+            count,
+            first_cell,
+            tally,
+            log_end: view.end(),
+            ..Announced::default()
+        },
     ))
 }
 

@@ -20,9 +20,9 @@ pub struct EarlyReading {
 
 impl EarlyReading {
     /// The announced revocations of trusted keys, unverified. It waits for all of them, since a second commit would
-    /// cost a phone more than their airtime. So with a short sketch it leaves them for the tag, unless the link `is_cut`.
-    /// A single one does not wait for that, since it is usually the only news.
-    pub fn read(&mut self, host: &Host, channel: &Channel, is_cut: bool) -> Option<Vec<Fact>> {
+    /// cost a phone more than their airtime. So with a short sketch it leaves them for the tag. A single one does not
+    /// wait for that, since it is usually the only news.
+    pub fn read(&mut self, host: &Host, channel: &Channel) -> Option<Vec<Fact>> {
         if self.has_read && self.waiting.is_empty() {
             return None;
         }
@@ -35,9 +35,14 @@ impl EarlyReading {
                 fact.as_revocation().is_some_and(|it| trust.looks_trusted(&it.key).unwrap_or(false))
             });
         }
-        if self.waiting.len() > 1 && !is_cut && cells.is_none_or(|cells| cells == short_sketch::PREFIX) {
+        if self.waiting.len() > 1 && cells.is_none_or(|cells| cells == short_sketch::PREFIX) {
             return None;
         }
+        self.take_waiting()
+    }
+
+    /// What has been read and not taken yet.
+    pub fn take_waiting(&mut self) -> Option<Vec<Fact>> {
         let heard = std::mem::take(&mut self.waiting);
         self.taken = heard.iter().map(Fact::id).collect();
         (!heard.is_empty()).then_some(heard)

@@ -40,6 +40,16 @@ impl LastPeer {
     }
 }
 
+impl Announced {
+    /// Leaves out the further revocations if the peer has sent no tally, since it may not have read them.
+    pub(super) fn known_to(mut self, theirs: &Announcement) -> Self {
+        if theirs.tally.is_none() {
+            self.keys.truncate(self.leading_keys);
+        }
+        self
+    }
+}
+
 /// The field with the `further` revocations, and as many of the `cells` as fit behind those.
 pub fn encode(further: &[u8], cells: &[u8]) -> Vec<u8> {
     let mut field = [&PREFIX, &(further.len() as u16).to_be_bytes(), further, cells].concat();

@@ -1,15 +1,19 @@
 //! The ten revocations beside a short sketch are kept whatever happens next, and a thief gains nothing by fooling its cells.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
+use meetsync::meeting::wire::{Announcement, Message};
 use meetsync::store::address::{Tier, marker_id};
 use meetsync::store::sums::{Sketch, Sum};
-use meetsync::{Device, Outcome, Side};
+use meetsync::{Device, Outcome, Session, Side};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{give, held, is_revoked, maintain};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock, says_yes};
+use crate::by_hand::channel_of;
 use crate::tablet::Tablet;
 
 fn stolen(net: &Network) -> impl DoubleEndedIterator<Item = &Member> {
@@ -35,17 +39,24 @@ fn with_short_sketch(net: &Network, member: &Member, flood: &[Fact], facts: &[Fa
     flooded
 }
 
+fn carrier(net: &Network, revocations: &[Fact]) -> Device {
+    with_short_sketch(net, &net.teams[20][4], &junk(net, &puppets(net, 20)), revocations)
+}
+
 /// A carrier's opening reaches the `tablet` packet by packet, without its last `lost_bytes`, and the link is cut.
 fn hear_opening(net: &Network, tablet: &Device, side: Side, lost_bytes: usize) {
-    let carrier = with_short_sketch(net, &net.teams[20][4], &junk(net, &puppets(net, 20)), &revocations(net));
+    begin_to_hear(net, tablet, side, lost_bytes).finish();
+}
+
+fn begin_to_hear(net: &Network, tablet: &Device, side: Side, lost_bytes: usize) -> Session {
     let carriers_side = if side == Side::Dialer { Side::Listener } else { Side::Dialer };
-    let opening = carrier.meet(carriers_side).unwrap().transmit().unwrap();
+    let opening = carrier(net, &revocations(net)).meet(carriers_side).unwrap().transmit().unwrap();
     let mut session = tablet.meet(side).unwrap();
     for packet in opening[..opening.len() - lost_bytes].chunks(3) {
         session.receive(packet);
         while session.transmit().is_some() {}
     }
-    session.finish();
+    session
 }
 
 const SIDES: [Side; 2] = [Side::Dialer, Side::Listener];
@@ -73,6 +84,58 @@ fn a_link_that_is_cut_before_the_tag_keeps_the_first_four() {
         let tablet = scene.set_up(&[]);
         hear_opening(&scene.net, &tablet, side, 500);
         assert_eq!(stolen(&scene.net).filter(|key| is_revoked(&tablet, key)).count(), 4);
+    }
+}
+
+#[test]
+fn so_does_one_that_goes_silent_there_or_garbles_the_rest() {
+    for (side, is_silent) in SIDES.into_iter().cartesian_product([true, false]) {
+        let scene = Tablet::new();
+        let tablet = scene.set_up(&[]);
+        let mut session = begin_to_hear(&scene.net, &tablet, side, 500);
+        if is_silent {
+            scene.net.clock.advance(Duration::from_secs(600));
+        } else {
+            session.receive(&[0; 500]);
+        }
+        while session.transmit().is_some() {}
+        assert!(session.is_over());
+        session.finish();
+        assert_eq!(
+            stolen(&scene.net).filter(|key| is_revoked(&tablet, key)).count(),
+            4,
+            "{side:?} {is_silent}"
+        );
+    }
+}
+
+/// Release 0.2.0 announces no tally, and reads only the first four.
+#[test]
+fn a_peer_that_cannot_read_the_further_six_is_pushed_them() {
+    for side in SIDES {
+        let net = Network::new();
+        let revocations = revocations(&net);
+        let carrier = carrier(&net, &revocations);
+        let mut peer = channel_of(&net.teams[3][3], side);
+        let mut session =
+            carrier.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
+        let cells = vec![1; 44 * Sketch::CELL_BYTES].into();
+        let said = Announcement { latest: Default::default(), count: 1, cells, tally: None };
+        let (mut said, mut heard) = (Some(Message::Announcement(said)), Vec::new());
+        for _ in 0..3 {
+            session.receive(&peer.write(said.take().into_iter()).unwrap());
+            while let Some(bytes) = session.transmit() {
+                peer.read(&bytes, &mut heard).unwrap();
+            }
+        }
+        let readable = heard.iter().filter_map(|message| match message {
+            Message::Announcement(said) => Some(&said.latest[..]),
+            Message::Latest(packed) => Some(&packed[..]),
+            _ => None,
+        });
+        let readable = readable.collect_vec().concat();
+        let is_sent = |it: &&Fact| readable.windows(32).contains(&&it.bytes()[it.bytes().len() - 32..]);
+        assert_eq!(revocations.iter().filter(is_sent).count(), 10, "{side:?}");
     }
 }
 
