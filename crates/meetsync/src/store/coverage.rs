@@ -123,13 +123,8 @@ impl Store {
         self.manifest_cache.read().uncompared_peers.clone()
     }
 
-    /// The change holds even if it cannot be written now, and then reaches the disk with the next manifest.
     pub(crate) fn set_uncompared_peers(&self, peers: Option<Subtree>) -> Result<()> {
-        let mut manifest = self.manifest.lock();
-        manifest.coverage.uncompared_peers = peers.clone();
-        self.manifest_cache.write().uncompared_peers = peers;
-        self.view()?;
-        manifest.write(&*self.disk)
+        self.update_manifest(&self.view()?, |manifest| manifest.coverage.uncompared_peers = peers)
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {

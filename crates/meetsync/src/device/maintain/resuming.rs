@@ -118,8 +118,8 @@ impl Device {
         let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
         let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
-        let lacking =
-            (ledger.unstored_revocations().to_bytes(), ledger.all_awaited(), self.store().uncompared_peers());
+        let uncompared_peers = self.0.agreements.lock().uncompared.peers.clone();
+        let lacking = (ledger.unstored_revocations().to_bytes(), ledger.all_awaited(), uncompared_peers);
         let all = packed(&(self.key(), boot, stamps, facts, lacking));
         Ok(Some(blake3::derive_key(
             concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),

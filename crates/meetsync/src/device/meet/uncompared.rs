@@ -9,8 +9,14 @@ use crate::trust::Trust;
 impl Device {
     /// `peer` has just asked or answered, and compares no heads.
     pub(super) fn note_uncompared(&self, peer: &Subtree) {
-        self.0.agreements.lock().uncompared.add(peer, self.clock().uptime());
+        let mut agreements = self.0.agreements.lock();
+        let begins_wait = agreements.uncompared.peers.is_none();
+        agreements.uncompared.add(peer, self.clock().uptime());
+        drop(agreements);
         self.store_uncompared();
+        if begins_wait {
+            self.store().notify();
+        }
     }
 
     /// Ends the wait if `agreement` does, or if all those peers have lost trust.
@@ -30,14 +36,14 @@ impl Device {
         Ok(())
     }
 
-    fn store_uncompared(&self) {
+    /// The wait holds in memory even if this fails. Maintenance and each agreement try again.
+    pub(in crate::device) fn store_uncompared(&self) {
         let _turn = self.0.catching_up.lock();
         let peers = self.0.agreements.lock().uncompared.peers.clone();
-        if peers != self.store().uncompared_peers() {
-            if let Err(error) = self.store().set_uncompared_peers(peers) {
-                tracing::warn!(%error, "could not record whether a peer has left its heads uncompared");
-            }
-            self.store().notify();
+        if peers != self.store().uncompared_peers()
+            && let Err(error) = self.store().set_uncompared_peers(peers)
+        {
+            tracing::warn!(%error, "could not record whether a peer has left its heads uncompared");
         }
     }
 }

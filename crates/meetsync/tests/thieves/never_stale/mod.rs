@@ -3,4 +3,5 @@
 pub mod comeback;
 pub mod first_witness;
 pub mod stamps;
+pub mod uncompared_heads;
 pub mod wiped;

@@ -1,0 +1,143 @@
+//! After a peer that compares no heads, a partial device answers about other scopes only on a later witness that keeps them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::meeting::wire::{Ask, Estimator, Message, WireSpan};
+use meetsync::store::address::Tier;
+use meetsync::store::sums::Counts;
+use meetsync::{Device, Error, Outcome, Platform, Settings, Side, Staleness};
+use meetsync_testkit::link::{both_ways, meet, sessions};
+use meetsync_testkit::network::{maintain, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network, scope};
+
+use crate::by_hand::Call;
+
+/// The phone and the driver are partial, and only the depot keeps the team that they are asked about.
+struct Scene {
+    net: Network,
+    disk: FaultyDisk,
+    depot: Device,
+    driver: Device,
+}
+
+fn keeping(kept: &str) -> Settings {
+    Settings { keep: vec![scope(kept)], ..settings() }
+}
+
+impl Scene {
+    fn with_phone() -> (Self, Device) {
+        let net = Network::new();
+        let depot = net.device(&net.root, &[net.roster(&net.teams[1][0], 1, &net.teams[1])]);
+        let driver = Device::join(net.platform(), net.teams[2][1].identity(), keeping("r2")).unwrap();
+        let scene = Self { net, disk: FaultyDisk::default(), depot, driver };
+        let phone = Device::join(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
+        [&phone, &scene.driver].iter().for_each(|device| _ = meet(device, &scene.depot));
+        assert!(scene.answers(&phone));
+        (scene, phone)
+    }
+
+    fn owner(&self) -> &Member {
+        &self.net.teams[0][1]
+    }
+
+    fn platform(&self) -> Platform {
+        Platform { disk: Arc::new(self.disk.clone()), ..self.net.platform() }
+    }
+
+    fn restart(&self, phone: Device) -> Device {
+        drop(phone);
+        Device::open(self.platform(), self.owner().identity(), keeping("r0")).unwrap()
+    }
+
+    fn tick(&self) {
+        self.net.clock.advance(Duration::from_secs(1));
+    }
+
+    /// A meeting that a whole peer leads without a word about heads.
+    fn call(&self, phone: &Device) -> Call {
+        Call::new(&self.net.teams[4][1], Side::Listener, phone)
+    }
+
+    fn ask(&self, call: &mut Call) {
+        let (span, estimator) =
+            (WireSpan::of(&Tier::RevokedMembers.span()), Estimator::of(&Counts::default(), Estimator::ROUGH));
+        self.tick();
+        call.say([Message::Ask(Ask { id: 0, span, estimator, most: 100, divide: false })]).listen();
+        self.tick();
+    }
+
+    #[track_caller]
+    fn answers(&self, phone: &Device) -> bool {
+        match phone.is_allowed(&self.net.teams[1][3].key(), &self.net.teams[1][0].scope) {
+            Err(Error::Stale(Staleness::NotKept)) => false,
+            answer => answer.unwrap(),
+        }
+    }
+
+    fn answers_after(&self, phone: &Device, witness: &Device) -> bool {
+        self.tick();
+        meet(phone, witness);
+        self.answers(phone)
+    }
+}
+
+#[test]
+fn only_a_whole_witness_ends_the_wait_and_a_restart_does_not() {
+    let (scene, phone) = Scene::with_phone();
+    scene.ask(&mut scene.call(&phone));
+    assert!(!scene.answers(&phone) && !scene.answers_after(&phone, &scene.driver));
+    let phone = scene.restart(phone);
+    assert!(!scene.answers_after(&phone, &scene.driver) && scene.answers_after(&phone, &scene.depot));
+    assert!(scene.answers_after(&scene.restart(phone), &scene.driver));
+}
+
+#[test]
+fn a_question_during_the_meeting_with_a_whole_witness_keeps_that_from_counting() {
+    both_ways(|order| {
+        for flights_before in 0..8 {
+            let (scene, phone) = Scene::with_phone();
+            let mut call = scene.call(&phone);
+            scene.ask(&mut call);
+            let mut sides = sessions(order([&phone, &scene.depot]));
+            for (flight, side) in [0, 1].repeat(20).into_iter().enumerate() {
+                if flight == flights_before {
+                    scene.ask(&mut call);
+                }
+                let bytes = Vec::from_iter(std::iter::from_fn(|| sides[side].transmit()).flatten());
+                sides[1 - side].receive(&bytes);
+            }
+            assert_eq!(sides.map(|side| side.finish().outcome), [Outcome::Partial; 2]);
+            assert!(
+                !scene.answers(&phone) && !scene.answers_after(&phone, &scene.driver),
+                "{flights_before}"
+            );
+            assert!(scene.answers_after(&phone, &scene.depot));
+        }
+    });
+}
+
+#[test]
+fn a_wait_that_could_not_be_written_at_first_outlasts_a_restart() {
+    let (scene, phone) = Scene::with_phone();
+    let mut call = scene.call(&phone);
+    scene.disk.fail_writes_to(&["manifest"]);
+    scene.ask(&mut call);
+    drop(call);
+    scene.disk.let_writes_succeed();
+    assert!(!scene.answers(&phone));
+    maintain(&phone);
+    assert!(!scene.answers_after(&scene.restart(phone), &scene.driver), "the wait is lost");
+}
+
+#[test]
+#[should_panic(expected = "the wait is lost")] // Known issue: bug 10801.
+fn a_wait_that_could_never_be_written_outlasts_a_restart() {
+    let (scene, phone) = Scene::with_phone();
+    scene.disk.fail_writes_to(&["manifest"]);
+    scene.ask(&mut scene.call(&phone));
+    drop(phone);
+    scene.disk.let_writes_succeed();
+    let phone = Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
+    assert!(!scene.answers_after(&phone, &scene.driver), "the wait is lost");
+}
