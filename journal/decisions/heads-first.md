@@ -40,6 +40,8 @@ After the change, the device that is ahead answered for all teams wherever the o
 
 **A wrong guess** was that the link's capacity falls in step with the time of its first answer. That left the poor link without heads at 100 facts, where its meetings are already cut. The square, rounded down, then left the standard link without them at 2,700.
 
+**Repeated short meetings** were not measured at first, and [each was spent on the heads](../bugs/bug-10800-heads-take-every-short-meeting.md). A device now tries ever more seldom.
+
 ## What is left
 
 - **The poor link above about 250 facts.** The two sketches and the lists take more than its 22 KB, and the meeting then moves fewer facts than before. If a head's short id began with a hash of its team, the decoded sketch alone would say which teams to refuse, for half of the bytes and one round trip less. That is a new rule about answers, and was not built.

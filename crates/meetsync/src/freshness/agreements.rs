@@ -40,6 +40,8 @@ pub(crate) struct Agreements {
     /// The keys that a peer above them has called revoked, each with the end of that meeting, latest first.
     pub called_revoked: Arc<Vec<(CalledRevoked, Duration)>>,
     pub uncompared: super::Uncompared,
+    /// The meetings that have called for heads first, since an agreement last reached nearly all teams.
+    tries_for_heads: u32,
     /// While a partial store catches up on heads: where it has had a witness's.
     heads_had: Arc<(Generation, Spans)>,
 }
@@ -86,8 +88,18 @@ impl Agreements {
         Ok(false)
     }
 
+    /// Counts a meeting that calls for heads first, and returns whether it is to have them. Meetings that are too short for
+    /// heads would otherwise all be spent on them, so only the first, second, fourth, eighth and so on do.
+    pub fn count_try_for_heads(&mut self) -> bool {
+        self.tries_for_heads = self.tries_for_heads.wrapping_add(1);
+        self.tries_for_heads.is_power_of_two()
+    }
+
     /// Adds what a meeting has agreed on so far.
     pub fn record(&mut self, mut agreement: Agreement) {
+        if self.tries_for_heads > 0 && agreement.leaves_out_few_teams(self.caps.unsettled_named) {
+            self.tries_for_heads = 0;
+        }
         let found_full = Arc::make_mut(&mut self.found_full);
         // A session may be dropped without being concluded.
         found_full.retain(|meeting, _| self.kept.iter().any(|kept| kept.meeting == *meeting));

@@ -72,7 +72,8 @@ impl Heads {
         if self.is_lean || self.is_wished_here.is_some() {
             return Ok(None);
         }
-        let is_wished = *self.is_wished_here.insert(!host.answers_for_all_teams()?);
+        let is_wished = !host.answers_for_all_teams()? && host.agreements.lock().count_try_for_heads();
+        self.is_wished_here = Some(is_wished);
         Ok((is_wished && parameters.side == Side::Dialer).then_some(Message::Lean(LeanMessage::Wish)))
     }
 

@@ -6,7 +6,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Job;
 use meetsync::{Caps, Device, Outcome, Session, Settings};
 use meetsync_testkit::link::{Meeting, both_ways, meet, sessions};
-use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, held, is_revoked, settings};
 use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
@@ -135,13 +135,20 @@ fn it_is_enough_that_either_side_cannot_answer() {
 #[test]
 fn no_cut_gives_a_wrong_roster() {
     let scene = Scene::new();
-    let ahead = scene.device(1, true);
-    give(&ahead, &scene.news(250));
+    let (ahead, news) = (scene.device(1, true), scene.news(250));
+    let subkeys = Vec::from_iter(news.iter().filter(|fact| fact.as_roster().is_none()).cloned());
+    give(&ahead, &news);
     both_ways(|order| {
-        let behind = scene.device(0, true);
+        let cut_before = scene.device(0, true);
         let answered = Vec::from_iter((500..2400).step_by(130).map(|millis| {
+            // Only some of its meetings have heads.
+            scene.meet(order([&cut_before, &ahead]), WEAK, millis);
+            scene.answered(&cut_before, 250);
+            let behind = scene.device(0, true);
             scene.meet(order([&behind, &ahead]), WEAK, millis);
-            scene.answered(&behind, 250)
+            let answered = scene.answered(&behind, 250);
+            assert!(answered > 0 || count_held(&behind, &subkeys) == 0, "no heads came first in {millis} ms");
+            answered
         }));
         assert!(answered.iter().any(|count| (TEAMS - 250..TEAMS).contains(count)), "{answered:?}");
     });
@@ -201,4 +208,53 @@ fn a_revocation_crosses_while_a_worker_lists_the_heads() {
         assert!(is_revoked(&behind, &stolen[1]) && workers.iter().all(|worker| worker.has_job()));
         assert_eq!(talk(&Job::ALL), [Outcome::Complete; 2]);
     });
+}
+
+/// Without heads it takes three such meetings.
+#[test]
+fn meetings_that_are_too_short_for_the_heads_still_move_the_facts() {
+    let scene = Scene::new();
+    let news = scene.news(30);
+    both_ways(|order| {
+        let [behind, ahead] = [0, 1].map(|team| scene.device(team, true));
+        give(&ahead, &news);
+        (0..12).for_each(|_| _ = scene.meet(order([&behind, &ahead]), POOR, 2000));
+        assert_eq!(count_held(&behind, &news), news.len(), "the heads have taken every meeting");
+    });
+}
+
+#[test]
+fn once_it_has_been_able_to_answer_its_earlier_tries_do_not_count() {
+    let scene = Scene::new();
+    both_ways(|order| {
+        let [behind, ahead] = [0, 1].map(|team| scene.device(team, true));
+        give(&ahead, &scene.news(250));
+        (0..4).for_each(|_| _ = scene.meet(order([&behind, &ahead]), WEAK, 600));
+        meet(&behind, &ahead);
+        scene.net.clock.advance(settings().stale_after);
+        give(&ahead, &scene.news(250));
+        scene.meet(order([&behind, &ahead]), WEAK, 3000).assert_both(Outcome::Cut);
+        assert_eq!(scene.answered(&behind, 250), TEAMS);
+    });
+}
+
+/// The removals are named while the heads are compared, and both sides have some.
+#[test]
+fn removals_that_are_also_heads_leave_a_long_meeting_complete() {
+    let scene = Scene::new();
+    let removals = |teams: &[[Member; 2]]| {
+        Vec::from_iter(teams.iter().map(|team| scene.net.roster(&team[0], 3, &team[..1])))
+    };
+    for speed in [WEAK, POOR] {
+        for (teams, removed) in [(100, 3), (100, 60), (TEAMS, 60), (TEAMS, 200)] {
+            let (ones, others) = (&scene.teams[..removed], &scene.teams[TEAMS - removed..]);
+            both_ways(|order| {
+                let [one, other] = [0, 1].map(|team| scene.device(team, true));
+                give(&one, &[removals(ones), scene.news(teams)].concat());
+                give(&other, &removals(others));
+                scene.meet(order([&one, &other]), speed, 120_000).assert_both(Outcome::Complete);
+                assert!(held(&one) == held(&other));
+            });
+        }
+    }
 }
