@@ -111,3 +111,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [fifth-reading-of-changed-tests](fifth-reading-of-changed-tests.md) | The tests and judges that lean devices, the stream and the fleet changed |
 | [sixth-reading-of-changed-tests](sixth-reading-of-changed-tests.md) | The Bluetooth test, and the judges that the check of release 0.3.0 changed |
 | [a-newcomer-reads-the-manual](a-newcomer-reads-the-manual.md) | Five pages and the architecture, tried as a new user would |
+| [check-of-the-last-five-rules](check-of-the-last-five-rules.md) | The short sketch, named removals, heads first, and two refusals of partial devices |

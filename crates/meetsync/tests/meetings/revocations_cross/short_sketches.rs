@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Announcement, Message, Offer};
 use meetsync::store::sums::Sketch;
 use meetsync::{Device, Outcome, Side};
@@ -113,6 +113,30 @@ fn between_devices_with_the_same_junk_a_burst_takes_no_longer_than_with_whole_sk
             .map(|make| cost_of(&scene, [make; 2], &scene.revocations, news, later, &scene.floods[0]));
         assert!(short.0 <= whole.0 && short.1 <= whole.1 + whole.1 / 50, "{count}: {short:?}, {whole:?}");
     }
+}
+
+/// A filter is made for 32 keys, but takes all that were revoked in the same second as the earliest of those.
+#[test]
+fn an_overfull_filter_that_claims_a_lacking_key_hides_no_revocation() {
+    let scene = Scene::new(0);
+    let net = &scene.net;
+    let keys =
+        net.teams[8..].iter().cycle().take(400).map(|team| (&team[0], net.enroll(&team[0], Role::Device)));
+    let keys = keys.collect_vec();
+    let known = keys.iter().map(|(_, key)| key.enrollment()).chain(net.filler(200)).collect_vec();
+    let revocations = keys.iter().map(|(admin, key)| admin.revoke_on(u32::MAX - 1, key, &[])).collect_vec();
+    let (shared, news) = revocations.split_at(200);
+    both_ways(|order| {
+        let taker = scene.device(21, &[&known, shared, &scene.floods[1]]);
+        let tally = announcement_of(&scene, &taker).0.tally.unwrap();
+        let is_claimed = |it: &&Fact| tally.filter.may_have(&it.revoked_key().unwrap());
+        let claimed = news.iter().filter(is_claimed).take(5).cloned().collect_vec();
+        assert!(tally.count > 32 && !claimed.is_empty(), "{tally:?}");
+        let carrier = scene.device(20, &[&known, &claimed, shared, &scene.floods[0]]);
+        let [dialer, listener] = order([&carrier, &taker]);
+        assert_eq!(meet(dialer, listener).map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert_eq!(count_held(&taker, &claimed), claimed.len());
+    });
 }
 
 /// What the `device` would announce now.

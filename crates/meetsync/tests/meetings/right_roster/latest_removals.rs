@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Caps, Device, Settings};
-use meetsync_testkit::link::{Meeting, both_ways, sessions};
+use meetsync::{Caps, Device, Outcome, Settings};
+use meetsync_testkit::link::{Meeting, both_ways, meet, sessions};
 use meetsync_testkit::network::{count_held, give, maintain, settings};
 use meetsync_testkit::radio::{Radio, Speed};
 use meetsync_testkit::{Member, Network};
@@ -216,9 +216,8 @@ fn one_that_overtakes_its_signers_enrollment_is_sent_again_with_that() {
 }
 
 /// The phone has a higher version. The new admins then make it keep all of the coordinator's subtree, with its history.
-/// It leads, so it asks about that subtree only afterwards.
-#[test]
-fn one_that_a_phone_drops_ahead_of_the_members_is_sent_again_once_it_is_kept() {
+/// Returns how many of the three versions it holds after one meeting.
+fn versions_held_of_a_subtree_that_comes_to_be_kept(order: fn([&Device; 2]) -> [&Device; 2]) -> usize {
     let net = Network::new();
     let (team, caps) = (&net.teams[3], Caps { kept_keys: 8, ..settings().caps });
     let rosters =
@@ -227,8 +226,34 @@ fn one_that_a_phone_drops_ahead_of_the_members_is_sent_again_once_it_is_kept() {
     give(&depot, &Vec::from_iter((0..20).map(|_| net.admin(&net.coordinators[0], "r0/t0").enrollment())));
     let phone = net.device_with(&net.teams[0][1], &[], Settings { caps, ..keeping(&["r0/t0"]) });
     phone.add_facts(&rosters[2..]).unwrap();
-    reconcile([&depot, &phone]);
-    assert_eq!(count_held(&phone, &rosters), 3);
+    reconcile(order([&depot, &phone]));
+    count_held(&phone, &rosters)
+}
+
+/// It leads, so it asks about that subtree only after the members.
+#[test]
+fn one_that_a_phone_drops_ahead_of_the_members_is_sent_again_once_it_is_kept() {
+    assert_eq!(versions_held_of_a_subtree_that_comes_to_be_kept(|[depot, phone]| [depot, phone]), 3);
+}
+
+#[test]
+#[should_panic(expected = "dropped history that it keeps")] // Known issue: bug 10802.
+fn so_it_is_if_the_phone_dials() {
+    let held = versions_held_of_a_subtree_that_comes_to_be_kept(|[depot, phone]| [phone, depot]);
+    assert_eq!(held, 3, "the phone has dropped history that it keeps");
+}
+
+/// On a link that takes no time none is named, and the search ranks only 32.
+#[test]
+fn all_cross_if_the_search_finds_more_than_it_ranks() {
+    let fleet = Fleet::new();
+    let removals = Vec::from_iter((0..100).map(|team| fleet.roster(team, 2, 15)));
+    both_ways(|order| {
+        let (giver, taker) = (fleet.device(0, false, &[&removals]), fleet.device(1, false, &[]));
+        let [dialer, listener] = order([&giver, &taker]);
+        assert_eq!(meet(dialer, listener).map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert_eq!(count_held(&taker, &removals), removals.len());
+    });
 }
 
 #[test]

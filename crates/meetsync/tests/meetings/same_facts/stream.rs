@@ -7,7 +7,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Job;
 use meetsync::{Caps, Device, Outcome, Report, Session, Settings};
 use meetsync_testkit::link::{both_ways, sessions};
-use meetsync_testkit::network::{count_held, give, held, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, held, is_revoked, maintain, settings};
 use meetsync_testkit::{Member, Network};
 
 /// 8 Mbit/s.
@@ -114,6 +114,16 @@ fn the_search_mends_what_the_guess_misses_in_both_directions() {
             assert_eq!(held(&a), held(&b));
         });
     }
+}
+
+#[test]
+fn a_table_with_few_of_the_newest_facts_is_not_read_for_them() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &net.filler(4000));
+    maintain(&device);
+    let view = device.trust().unwrap().view().clone();
+    let takes_any = |count| !view.newest_facts(count, view.end()).unwrap().positions.is_empty();
+    assert_eq!([2, 2000].map(takes_any), [false, true]);
 }
 
 #[test]

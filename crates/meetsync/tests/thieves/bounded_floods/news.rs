@@ -1,7 +1,8 @@
 //! A peer has only so many names looked up, and only what was named is sent ahead of the rest.
 
 use meetsync::Side;
-use meetsync::meeting::wire::{List, Message, NewsMessage, RemovalsMessage};
+use meetsync::meeting::wire::{Estimator, LeanMessage, List, Message, NewsMessage, RemovalsMessage};
+use meetsync::store::sums::Counts;
 use meetsync_testkit::Network;
 
 use crate::by_hand::{Call, assert_ended_because, tell};
@@ -107,4 +108,17 @@ fn only_the_removals_that_were_named_are_sent() {
             );
         }
     }
+}
+
+#[test]
+fn a_sketch_of_the_heads_is_sent_in_two_portions_at_most() {
+    let net = Network::new();
+    let victim = net.device(&net.teams[1][3], &net.filler(100));
+    let mut call = Call::new(&net.teams[0][3], Side::Listener, &victim);
+    let estimate = LeanMessage::Estimate(Estimator::of(&Counts::default(), Estimator::FINE));
+    for message in [LeanMessage::Open(None), estimate, LeanMessage::More, LeanMessage::More] {
+        call.say([Message::Lean(message)]).listen();
+    }
+    assert_eq!(call.count_heard(|it| matches!(it, Message::Lean(LeanMessage::Cells(_)))), 2);
+    assert_ended_because(call.session.finish(), "out of turn");
 }
