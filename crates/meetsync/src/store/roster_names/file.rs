@@ -281,12 +281,19 @@ impl Summary {
         let mut bytes = head.map_or(vec![0; Head::BYTES], Head::to_acknowledgement);
         bytes.extend(postcard::to_stdvec(self).expect("a summary always has an encoding"));
         bytes.resize(FRAMES_AT as usize - CHECKSUM_BYTES, 0);
-        files::append_checksum(0, &mut bytes, 0);
+        files::append_checksum(Self::salt(&bytes), &mut bytes, 0);
         bytes
     }
 
+    /// The head's own checksum. A CRC over bytes that end in their own CRC is the same whatever they are, so without this
+    /// salt a summary would fit every intact head.
+    fn salt(start: &[u8]) -> u64 {
+        start[..Head::BYTES].last_chunk().map_or(0, |checksum| u32::from_le_bytes(*checksum).into())
+    }
+
     fn read(file: &[u8]) -> Option<Self> {
-        let start = files::strip_checksum(0, file.get(..FRAMES_AT as usize)?)?;
+        let start = file.get(..FRAMES_AT as usize)?;
+        let start = files::strip_checksum(Self::salt(start), start)?;
         postcard::from_bytes(&start[Head::BYTES..])
             .ok()
             .filter(|it: &Self| (FRAMES_AT..=MAX_BYTES).contains(&it.end) && it.folded_end <= MAX_BYTES)

@@ -319,3 +319,19 @@ fn a_compaction_before_a_wipe_opens_no_gap() {
     maintain(&tablet.device);
     assert_eq!(answers_beside(&wiped(tablet), &rosters[..1]), [Awaited, Version(0)]);
 }
+
+/// Bug 10400. Release 0.2.0 writes only the head, and so does a write that is torn behind it.
+#[test]
+fn a_new_head_beside_an_old_summary_does_not_pass_for_having_named_a_roster() {
+    const HEAD_BYTES: usize = 24;
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = tablet(&net, &rosters[..1]);
+    let old = tablet.copy.image()[FILE].clone();
+    give(&tablet.device, &rosters[1..]);
+    let mut image = tablet.copy.image();
+    image.insert(FILE.into(), [&image[FILE][..HEAD_BYTES], &old[HEAD_BYTES..]].concat());
+    let tablet = Tablet { copy: FaultyDisk::holding(image), ..tablet }.restart();
+    maintain(&tablet.device);
+    assert_eq!(answers_beside(&wiped(tablet), &rosters[..1])[0], Awaited);
+}
