@@ -1,6 +1,6 @@
 //! What an edit of a roster starts from.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 
@@ -41,8 +41,9 @@ impl Trust<'_> {
             self.window(self.view().rosters(team)?, u64::MAX, RosterToEdit::MAX_VERSIONS)?
         {
             if Some(higher) > version {
-                let lists = listings.iter().map(|listing| listing.members.to_vec()).sorted();
-                in_conflict.push((higher, lists.collect_vec()));
+                // A listing's own code for its members depends on which roster of that version came first.
+                let lists = listings.iter().map(|listing| Ok(self.view().roster_at(listing.at)?.0.members));
+                in_conflict.push((higher, lists.collect::<Result<BTreeSet<_>>>()?));
             }
         }
         let basis = Basis::of(&(team, version, members, &in_conflict));

@@ -10,7 +10,9 @@ use meetsync::platform::Clock;
 use meetsync::{CallerError, Device, Error, Identity, Platform, Terms};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, held, open_caught_up, settings};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{Member, Network, roots, scope};
+
+use crate::support::Phone;
 
 type Interruption = Box<dyn FnOnce() + Send>;
 
@@ -209,4 +211,19 @@ fn no_version_of_a_thiefs_keeps_two_admins_from_taking_turns_once_it_is_revoked(
             sign(admin).unwrap();
         }
     }
+}
+
+/// Bug 10902.
+#[test]
+fn the_basis_of_an_edit_does_not_depend_on_the_order_in_which_a_conflict_came() {
+    let [root, ..] = roots();
+    let [one, other, third] = ["one", "other", "third"].map(|name| root.enroll(name, Role::Device, "n"));
+    let basis_after = |lists: [&Member; 2]| {
+        let phone = lists
+            .iter()
+            .fold(Phone::caught_up(&root), |phone, member| phone.holding(&[root.roster("n", 1, &[member])]));
+        phone.trust().unwrap().roster_to_edit(&scope("n")).unwrap().basis
+    };
+    assert_eq!(basis_after([&one, &other]), basis_after([&other, &one]));
+    assert_ne!(basis_after([&one, &other]), basis_after([&one, &third]));
 }
