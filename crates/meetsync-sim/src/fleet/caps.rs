@@ -8,16 +8,17 @@ use crate::machine::one_in;
 /// The caps of one `node` in a `seed`. Some are left as they are, so that one overflow does not always hide another.
 ///
 /// A new cap goes in the last list. Each of those has a stream of its own, so every seed keeps its other draws.
+/// The stream is named after the cap, so a cap that is renamed keeps its stream's name behind `as`.
 pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
     let (mut draw, usual) = (|usual| if one_in(rng, 4) { usual } else { rng.usize(1..=4) }, Caps::default());
     // The judges excuse an unattached revocation that has no room, so most seeds keep those rooms whole.
     let has_small_rooms = one_in(&mut stream(seed, 0, "rooms"), 4);
     macro_rules! caps {
-        ({ $($first:tt)* } $(if $applies:tt { $($name:ident in $range:expr,)* })*) => {
+        ({ $($first:tt)* } $(if $applies:tt { $($name:ident $(as $stream:literal)? in $range:expr,)* })*) => {
             Caps {
                 $($first)*
                 $($($name: {
-                    let mut own = stream(seed, node, stringify!($name));
+                    let mut own = stream(seed, node, [$($stream,)? stringify!($name)][0]);
                     if $applies && own.bool() { own.u64($range) as _ } else { usual.$name }
                 },)*)*
             }
@@ -46,12 +47,12 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             copy_check_bytes: 1024,
         }
         if has_small_rooms {
-            unattached_per_signer in 1..=4,
-            unattached_in_network in 8..=256,
-            unattached_of_strangers in 1..=8,
-            unattached_per_group in 1..=4,
-            unattached_per_offer in 1..=8,
-            unattached_pages in 1..=4,
+            unattached_per_signer as "orphans_per_signer" in 1..=4,
+            unattached_in_network as "orphans_in_network" in 8..=256,
+            unattached_of_strangers as "orphans_of_strangers" in 1..=8,
+            unattached_per_group as "orphans_per_group" in 1..=4,
+            unattached_per_offer as "orphans_per_offer" in 1..=8,
+            unattached_pages as "orphan_pages" in 1..=4,
             keys_of_fallen in 1..=4,
         }
         if true {
@@ -101,7 +102,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             shown_parts in 1..=4,
             watched_subtrees in 1..=4,
             survey_keys in 1..=4,
-            markers_read in 1..=16,
+            markers_read as "marks_read" in 1..=16,
             named_keys in 1..=4,
             sampled_admins in 1..=4,
             awaited_facts in 1..=4,
