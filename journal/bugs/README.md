@@ -917,8 +917,11 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
 | [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | open (wrong yes) |
+| [10400](bug-10400-a-summary-fits-every-head.md) | The summary of the roster names fitted every head | fixed. |
 | [10800](bug-10800-heads-take-every-short-meeting.md) | Heads take every short meeting of a device that cannot answer yet | fixed before any release. A device that could not answer about all teams compared heads ahead of other facts in every meeting. If those were too short for that, it caught up far more slowly or not at all. |
 | [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost if it was never written | open (wrong yes) |
 | [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | open (stall) |
+| [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | open (cost) |
+| [10902](bug-10902-a-basis-depends-on-the-order.md) | The basis of an edit depended on the order in which a conflict had come | fixed. |
 
 <!-- to here -->
