@@ -177,6 +177,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [stream](stream.md) | A stream of sorted runs for fast links, and why its targets are missed |
 | [forecast-of-the-surge](forecast-of-the-surge.md) | What users would feel at 200,000 facts a day, held against real runs |
 | [four-thousand](four-thousand.md) | Six checks on one machine, and 2,000 lean devices in a surge |
+| [four-thousand-again](four-thousand-again.md) | The same two fleets, with heads and removals first |
 | [whole-fleet-again](whole-fleet-again.md) | Why 40,000 devices missed three of six checks |
 | [reshaping](reshaping.md) | The layers, the meeting's states, and the end of full meetings with 0.1.0 |
 

@@ -4,7 +4,9 @@
 
 **No.** No answer was wrong and no fact was lost. The last run met checks 2 to 4 and the half of check 6 about removals. It missed check 5 narrowly and the other half of check 6 clearly, and drew two alarms about airtime.
 
-Every run is below, and each was played once. [The summaries](../results/fleet/4000-devices) have all figures.
+[Both fleets were played again later](four-thousand-again.md), and missed only the answers of check 6.
+
+Every earlier run is below, and each was played once. [The summaries](../results/fleet/4000-devices) have all figures.
 
 ## The runs
 

@@ -24,6 +24,8 @@ Virtual time, so a walk of the heads and a commit take none. There are 2,500 tea
 
 After the change, the device that is ahead answered for all teams wherever the other answered for most.
 
+[In the fleet of 4,000](four-thousand-again.md), whole devices that were on from the start then refused 0.18% of the questions, in place of 1.11%.
+
 **It costs** nothing between two devices that can answer, and nothing below the link's threshold. Otherwise each side walks its heads, and the link carries about 100 bytes more for each head that differs, and idles for two to three round trips. So a first meeting of 350 facts on the weak link ends after 2.8 s in place of 2.1.
 
 ## Options

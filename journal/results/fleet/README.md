@@ -2,7 +2,7 @@
 
 ## 4,000 devices on one machine
 
-[Two runs of 4,000, and two of 2,000 lean devices](../../decisions/four-thousand.md), were held against six checks. None passed all. Here are [their summaries](4000-devices).
+[Two runs of 4,000, and two of 2,000 lean devices](../../decisions/four-thousand.md), were held against six checks. None passed all. [One more of each](../../decisions/four-thousand-again.md) missed only the half of check 6 about answers. Here are [their summaries](4000-devices).
 
 ## 3,000 devices on one machine
 
