@@ -20,7 +20,7 @@ from pathlib import Path
 
 import meetings
 from measure import ROUNDS, measure, measure_meetings, prepare
-from stage import FULL_WORLD, HOME, SMALL_WORLD
+from stage import FULL_WORLD, HOME, SMALL_WORLD, Subject
 
 
 def absolute(path: str) -> Path:
@@ -41,17 +41,18 @@ def arguments() -> argparse.ArgumentParser:
         step.add_argument("--facts", type=int, default=FULL_WORLD, metavar="N", help="the targets are for %(default)s")
     names = [*ROUNDS, *(name for groups in ROUNDS.values() for name in groups)]
     measuring.add_argument("--only", nargs="+", choices=names, default=list(ROUNDS), metavar="NAME", help="rounds or groups")
+    measuring.add_argument("--setting", metavar="LINE", help="for config.toml, in the groups that play no scenario")
     built = HOME / "target/release"
     meeting.add_argument("--dialer", type=absolute, default=built / "meetsync", metavar="PROGRAM", help="default: this checkout's")
     meeting.add_argument("--listener", type=absolute, metavar="PROGRAM", help="default: the dialers' program")
     meeting.add_argument("--lab", type=absolute, default=built / "meetsync-lab", metavar="PROGRAM", help="default: this checkout's")
-    meeting.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="decides all new facts; default: a new one")
     meeting.add_argument("--quick", action="store_true", help="fewer meetings: under a minute for one row on 4 cores")
     meeting.add_argument("--meetings", type=int, metavar="N", help="in each row, instead")
     rows = meeting.add_mutually_exclusive_group()
     rows.add_argument("--only", nargs="+", choices=list(meetings.ROWS), default=meetings.USUAL, metavar="ROW")
     rows.add_argument("--worlds", action="store_true", help="only make the worlds that the programs need")
     for step in (measuring, meeting):
+        step.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="decides all new facts; default: a new one")
         step.add_argument("--record", type=Path, metavar="FILE", help="add a line for each group, as in bench/results/runs.jsonl")
         step.add_argument("--commit", help="what the record calls the program; `measure` asks git otherwise")
         step.add_argument("--machine", default=platform.node(), metavar="NAME", help="what the record calls this machine")
@@ -86,7 +87,8 @@ def main() -> bool:
     if not (given.checkout / "target/release/meetsync-lab").exists():
         parser.error(f"{given.checkout} is not built; run `prepare` on it first")
     commit = given.commit or subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=given.checkout, text=True)
-    return measure(given.checkout, given.facts, given.only, commit[:8], given.machine, given.record)
+    subject = Subject(given.checkout, given.facts, given.seed, given.setting)
+    return measure(subject, given.only, {"commit": commit[:8], "machine": given.machine}, given.record)
 
 
 if __name__ == "__main__":

@@ -19,8 +19,8 @@ from typing import Any
 import costs
 import meetings
 import revocations
-from figures import BASELINE, BY_NAME, judged
-from stage import COMPARE, HOME, SMALL_WORLD, Rows, Stage, phone
+from figures import BY_NAME, judged
+from stage import COMPARE, HOME, SMALL_WORLD, Rows, Stage, Subject, phone
 
 # The cores that it wants, and what measures it.
 Group = tuple[int, Callable[[Stage], Rows]]
@@ -62,12 +62,11 @@ ROUNDS: dict[str, dict[str, Group]] = {
     },
     "counts": {"partial": (4, costs.partial), "radio": (16, costs.radio)},
 }
-NOT_IN_THE_BASELINE = {"negentropy", "partial", "radio"}
 
 
 def make_worlds(stage: Stage) -> Rows:
     for facts in {stage.facts, SMALL_WORLD}:
-        stage.facts, header = facts, {"scenario": "world", "seed": 1, "nodes": [phone(0)]}
+        stage.facts, header = facts, {"scenario": "world", "nodes": [phone(0)]}
         stage.lab("run", stage.scenario(stage.out, [header, {"do": "wait", "seconds": 0}]), "--out", stage.out)
     yield from ()
 
@@ -84,10 +83,10 @@ def stolen_s(cores: list[int]) -> float:
     return sum(int(times[f"cpu{core}"][8]) for core in cores) / os.sysconf("SC_CLK_TCK")
 
 
-def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[int], parent: Connection) -> None:
+def run_group(subject: Subject, name: str, group: Group, cores: list[int], parent: Connection) -> None:
     """In a process of its own. A group that fails keeps what it had measured."""
     os.sched_setaffinity(0, cores)
-    kept = checkout / "target/compare"
+    kept = subject.checkout / "target/compare"
     cache, out = Path(os.environ.get("MEETSYNC_LAB_CACHE", kept / "cache")).resolve(), kept / "speed" / name
     (cache / "worlds").mkdir(parents=True, exist_ok=True)
     shutil.rmtree(out, ignore_errors=True)
@@ -96,7 +95,7 @@ def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[i
         work = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="speed-", dir=cache)))
         (work / "worlds").symlink_to(cache / "worlds")
         try:
-            for figure, value in group[1](Stage(checkout, facts, work, out, cores, cleanup)):
+            for figure, value in group[1](Stage(**vars(subject), work=work, out=out, cores=cores, cleanup=cleanup)):
                 figures[figure] = as_json(value)
         except Exception as error:
             traceback.print_exc()
@@ -105,7 +104,7 @@ def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[i
     parent.send({"group": name, **used, "failure": failure, "figures": figures})
 
 
-def side_by_side(checkout: Path, facts: int, groups: dict[str, Group]) -> Iterator[Record]:
+def side_by_side(subject: Subject, groups: dict[str, Group]) -> Iterator[Record]:
     """Each on cores of its own, as far as there are enough."""
     free, waiting = sorted(os.sched_getaffinity(0)), list(groups)
     wanted = {name: min(cores, len(free)) for name, (cores, _) in groups.items()}
@@ -115,7 +114,7 @@ def side_by_side(checkout: Path, facts: int, groups: dict[str, Group]) -> Iterat
             waiting.remove(name)
             cores, free = free[: wanted[name]], free[wanted[name] :]
             ours, theirs = multiprocessing.Pipe(duplex=False)
-            arguments = (checkout, facts, name, groups[name], cores, theirs)
+            arguments = (subject, name, groups[name], cores, theirs)
             multiprocessing.get_context("fork").Process(target=run_group, args=arguments, daemon=True).start()
             theirs.close()
             running[ours] = cores
@@ -132,7 +131,7 @@ def prepare(checkout: Path, facts: int) -> bool:
     # The simulator apart, so that its features stay out of the program that is measured.
     for chosen in (packages, ["-p", "meetsync-sim"]):
         subprocess.run(["cargo", "build", "--release", "--target-dir", "target", *chosen], cwd=checkout, check=True)
-    (record,) = side_by_side(checkout, facts, {"worlds": (sys.maxsize, make_worlds)})
+    (record,) = side_by_side(Subject(checkout, facts), {"worlds": (sys.maxsize, make_worlds)})
     return not record["failure"]
 
 
@@ -148,15 +147,15 @@ def tell(record: Record) -> None:
     sys.stdout.flush()
 
 
-def measure(checkout: Path, facts: int, only: list[str], commit: str, machine: str, file: Path | None) -> bool:
+def measure(subject: Subject, only: list[str], labels: Record, file: Path | None) -> bool:
     """Returns whether every answer was right. A run that is stopped keeps the groups that have ended."""
-    has_passed, left_out = True, NOT_IN_THE_BASELINE if commit == BASELINE else set()
+    has_passed = True
     for round_name, groups in ROUNDS.items():
-        chosen = {name: group for name, group in groups.items() if {name, round_name} & set(only) and name not in left_out}
-        for record in side_by_side(checkout, facts, chosen):
+        chosen = {name: group for name, group in groups.items() if {name, round_name} & set(only)}
+        for record in side_by_side(subject, chosen):
             tell(record)
             has_passed &= not record["failure"]
-            keep(file, {"commit": commit, "machine": machine, "facts": facts} | record)
+            keep(file, labels | {"facts": subject.facts, "seed": subject.seed} | record)
     return has_passed
 
 
@@ -171,7 +170,7 @@ def measure_meetings(setting: meetings.Setting, facts: int, only: list[str], lab
     rounds = setting.rounds(only) if only else [{"worlds": (sys.maxsize, setting.make_worlds)}]
     records, began = [], time.monotonic()
     for groups in rounds:
-        for record in side_by_side(HOME, facts, groups):
+        for record in side_by_side(Subject(HOME, facts, setting.seed), groups):
             tell(record)
             keep(file, labels | {"facts": facts, "seed": setting.seed} | record)
             records.append(record)

@@ -96,7 +96,7 @@ class Setting:
     meetings: int | None = None
 
     def bench(self, stage: Stage, *arguments: object) -> dict[str, float | None]:
-        more = ["--seed", self.seed, *(["--listener", self.listener] if self.listener != self.dialer else [])]
+        more = ["--listener", self.listener] if self.listener != self.dialer else []
         table = stage.bench("meetings", *arguments, *more, lab=self.lab, program=self.dialer)
         return {name: row["value"] for name, row in table.items()}
 

@@ -32,6 +32,10 @@ def play(stage: Stage, name: str, fsync_ms: int = 0) -> Rows:
     if name.startswith("meetings"):
         yield f"{row}.sync", figures["synced/floor"].columns()["median"]
         yield f"{row}.idle-bytes", figures["idle B"]
+        yield f"{row}.fact-bytes", figures["B/fact"]
+    if name == "week-behind":
+        yield f"{row}.cut-facts", figures["facts when cut"]
+        yield f"{row}.fast-s", figures["slowest fast link s"]
     violations = list(COMPARE["violations"](run))
     require(not violations, f"{len(violations)} VIOLATIONS: {violations[:1]}")
 

@@ -36,10 +36,24 @@ def world(facts: int) -> dict[str, int]:
     return {"regions": 25, "teams": 2500, "team_size": 16, "facts": facts}
 
 
+@dataclass(frozen=True)
+class Subject:
+    """What is measured."""
+
+    checkout: Path
+    facts: int
+    # Decides the facts that are signed on top of the world.
+    seed: int = 1
+    # A line for the config.toml of each device that `lay_out` makes.
+    setting: str | None = None
+
+
 @dataclass
 class Stage:
     checkout: Path
     facts: int
+    seed: int
+    setting: str | None
     # Is deleted afterwards, and serves as the lab's cache.
     work: Path
     # Keeps histories and logs.
@@ -83,7 +97,7 @@ class Stage:
 
     def bench(self, *arguments: object, lab: Path | None = None, program: Path | None = None) -> dict[str, dict[str, float | None]]:
         """A benchmark's table, by row and column."""
-        text = self.lab("bench", *arguments, "--facts", self.facts, "--out", self.out, lab=lab, program=program)
+        text = self.lab("bench", *arguments, "--facts", self.facts, "--seed", self.seed, "--out", self.out, lab=lab, program=program)
         # The last column has the lab's own targets.
         head, *rows = ([cell.strip() for cell in line.split("|")[1:-2]] for line in text.splitlines() if line.startswith("| "))
         figures = {row[0]: [None if cell == "-" else float(cell.replace(",", "")) for cell in row[1:]] for row in rows}
@@ -95,7 +109,7 @@ class Stage:
 
     def scenario(self, folder: Path, lines: list[Any]) -> Path:
         folder.mkdir(parents=True, exist_ok=True)
-        lines = [lines[0] | {"world": world(self.facts)}, *lines[1:]]
+        lines = [lines[0] | {"seed": self.seed, "world": world(self.facts)}, *lines[1:]]
         (folder / "scenario.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
         return folder / "scenario.jsonl"
 
@@ -103,7 +117,7 @@ class Stage:
         """Stopped devices that hold the world. The first is so many facts ahead. The caller then keeps off `near`."""
         churn = {"do": "churn", "count": ahead, "to": nodes[:1], "age_days": age_days, "at": 0}
         meeting = {"do": "meet", "a": nodes[0], "b": nodes[1], "seconds": 3, "at": 1}
-        header = {"scenario": "speed", "seed": 1, "nodes": nodes}
+        header = {"scenario": "speed", "nodes": nodes}
         file, hosts = self.scenario(self.out, [header, churn, meeting] if ahead else [header, meeting]), self.out / "hosts"
         hosts.write_text("127.0.0.1:0\n")
         # With no --start it only gets ready.
@@ -112,6 +126,9 @@ class Stage:
         devices = [Device(self.program(), part / "devices" / name) for name in nodes]
         for device in devices:
             self.cleanup.callback(device.stop)
+            if self.setting:
+                config = device.folder / "config.toml"
+                config.write_text(f"{self.setting}\n{config.read_text()}")
         os.sched_setaffinity(0, self.far)
         return devices
 
