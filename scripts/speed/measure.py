@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Any
 
+import calls
 import costs
 import meetings
 import revocations
@@ -40,6 +41,8 @@ ROUNDS: dict[str, dict[str, Group]] = {
         "disk": (6, costs.disk_and_status),
         "start": (6, costs.start),
         "questions": (2, costs.questions),
+        "calls": (6, calls.calls),
+        "small-calls": (6, calls.in_a_small_store),
     },
     "crowds": {
         "crowd": (16, revocations.crowd),
@@ -131,6 +134,7 @@ def prepare(checkout: Path, facts: int) -> bool:
     # The simulator apart, so that its features stay out of the program that is measured.
     for chosen in (packages, ["-p", "meetsync-sim"]):
         subprocess.run(["cargo", "build", "--release", "--target-dir", "target", *chosen], cwd=checkout, check=True)
+    subprocess.run(["scripts/bindings", "--release"], cwd=checkout, env=os.environ | {"CARGO_TARGET_DIR": "target"}, check=True)
     (record,) = side_by_side(Subject(checkout, facts), {"worlds": (sys.maxsize, make_worlds)})
     return not record["failure"]
 
