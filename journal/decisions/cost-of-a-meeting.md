@@ -103,4 +103,4 @@ The temporary filters' cap does show in a backlog, at 16 reads a fact in place o
 | idle; peak; `audit`'s peak | 16; 64; 128 MiB | 12; 56; 64 | | **yes** | But for bugs [1310](../bugs/bug-1310-orphans-in-memory.md), [1290](../bugs/bug-1290-an-audit-on-a-tight-disk.md) and 1311 |
 | the same at 10 and 30 million | within 30% | | | in part | A start and `status` after new facts are not: see above |
 
-[On the last code](../../bench/results/README.md#costs) the same rows miss. So does a phone that keeps one team, with 47 to 63 MB against 30: [its store takes 25 to 41, and the room for revocations 21](partial-devices.md#measured).
+[On the last code](../results/release-0.2.0/README.md#costs) the same rows miss. So does a phone that keeps one team, with 47 to 63 MB against 30: [its store takes 25 to 41, and the room for revocations 21](partial-devices.md#measured).

@@ -75,7 +75,7 @@ Nor do they show that only the wire and the disk are left. The air and a slow sy
 
 ## Every row
 
-The rows that [`215e0d4c` misses](../../bench/results/README.md#revocations). What follows a † is from one run of that commit, with 3 million facts, on a busy machine. The other reasons were measured on earlier code, and mostly on a busy machine too.
+The rows that [`215e0d4c` misses](../results/release-0.2.0/README.md#revocations). What follows a † is from one run of that commit, with 3 million facts, on a busy machine. The other reasons were measured on earlier code, and mostly on a busy machine too.
 After a †, the time on the air counts all bytes that had crossed, both ways, when the revocation was in force. So it can hide flights and work that overlap with them.
 
 | | target | runs | what was measured | what was not |

@@ -19,7 +19,7 @@ import sys
 from pathlib import Path
 
 import meetings
-from measure import ROUNDS, measure, measure_meetings, prepare
+from measure import ROUNDS, Record, measure, measure_meetings, prepare
 from stage import FULL_WORLD, HOME, SMALL_WORLD, Subject
 
 
@@ -55,9 +55,14 @@ def arguments() -> argparse.ArgumentParser:
         step.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="decides all new facts; default: a new one")
         step.add_argument("--record", type=Path, metavar="FILE", help="add a line for each group, as in bench/results/runs.jsonl")
         step.add_argument("--commit", help="what the record calls the program; `measure` asks git otherwise")
+        step.add_argument("--variant", metavar="WORDS", help="what the record calls a special build or setting")
         step.add_argument("--machine", default=platform.node(), metavar="NAME", help="what the record calls this machine")
     steps.add_parser("page")
     return parser
+
+
+def labels(given: argparse.Namespace, commit: str | None) -> Record:
+    return {"commit": commit, "machine": given.machine} | ({"variant": given.variant} if given.variant else {})
 
 
 def main() -> bool:
@@ -82,13 +87,12 @@ def main() -> bool:
         if missing := next((program for program in programs if not program.exists()), None):
             parser.error(f"there is no {missing}; run `cargo build --release -p meetsync-cli -p meetsync-lab`")
         setting = meetings.Setting(given.lab, given.dialer, programs[2], given.seed, given.quick, given.meetings)
-        labels = {"commit": given.commit, "machine": given.machine}
-        return measure_meetings(setting, given.facts, [] if given.worlds else given.only, labels, given.record)
+        return measure_meetings(setting, given.facts, [] if given.worlds else given.only, labels(given, given.commit), given.record)
     if not (given.checkout / "target/release/meetsync-lab").exists():
         parser.error(f"{given.checkout} is not built; run `prepare` on it first")
     commit = given.commit or subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=given.checkout, text=True)
     subject = Subject(given.checkout, given.facts, given.seed, given.setting)
-    return measure(subject, given.only, {"commit": commit[:8], "machine": given.machine}, given.record)
+    return measure(subject, given.only, labels(given, commit[:8]), given.record)
 
 
 if __name__ == "__main__":

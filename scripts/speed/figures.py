@@ -3,7 +3,9 @@
 from dataclasses import dataclass
 from typing import Any
 
-BASELINE = "867e3b94"
+# Release 0.2.0, and the first version that could play a whole scenario.
+BASELINE, FIRST = "077a285c", "ecab15c8"
+OLD_NAME, NEW_NAME = "0.2.0", "0.3.0"
 IDLE_MIB, PEAK_MIB = 16, 64
 
 
@@ -42,39 +44,57 @@ def show(value: float) -> str:
 REVOCATIONS = [
     Figure("few-keys", "1 to 4 keys", 0.54, 0.9),
     Figure("few-keys-flash", "1 to 4 keys, on a phone's flash", 0.74, 1.1),
-    Figure("thieves", "1 key beside 1 to 30 live thieves, outside their teams", 0.54, 1.2),
+    Figure("thieves", "1 key beside 1 to 30 thieves", 0.54, 1.2),
+    Figure("keys-10-thieves", "5 to 10 keys beside those thieves"),
     Figure("keys-25", "25 keys", 0.8, 1.5),
     Figure("keys-25-thieves", "25 keys beside those thieves", 0.8, 2.5),
     Figure("keys-200", "200 keys", 2.8, 3.8),
     Figure("keys-200-thieves", "200 keys beside those thieves", 2.8, 5),
-    Figure("busy", "1 key while the device's own cores are full of bulk work", 0.54, 1.2),
-    Figure("meetings", "`meetings`", 0.54, 0.8),
-    Figure("meetings-flash", "`meetings`, on a phone's flash", 0.74, 1.1),
-    Figure("meetings-weak", "`meetings-weak`", 0.54, 0.9),
-    Figure("week-behind", "`week-behind`", 0.54, 0.8),
-    Figure("floods", "beside `floods`", None, 4),
-    Figure("harder-floods", "beside `harder-floods`", None, 4),
-    Figure("worst-flood", "beside the worst saved flood, simulated", None, 8),
-    Figure("after-a-start", "in the first meeting after a start", None, 1.5),
-    Figure("during-a-merge", "during a merge", None, 1.5),
-    Figure("crowd", "200 carriers at one depot", None, 8),
+    Figure("busy", "1 key while the device's cores are full of bulk work", 0.54, 1.2),
 ]
 MEETINGS = [
-    Figure("meetings.sync", "a sync of 100 or more facts, in floors", 1, 1.3),
-    Figure("meetings-flash.sync", "a sync on a phone's flash, in floors", 1, 1.4),
-    Figure("meetings-weak.sync", "a sync on the weak link, in floors", 1, 1.3),
-    Figure("meetings.idle-bytes", "an idle meeting, bytes", None, 2500),
-    Figure("cost-150.cpu-ms", "150 facts each way, CPU ms of both sides", 10, 45),
+    Figure("cost-150.cpu-ms", "150 facts each way, CPU ms", 10, 45),
     Figure("cost-150.syncs", "150 facts each way, fsyncs", 2, 12),
-    Figure("cost-30.cpu-ms", "30 facts, CPU ms of both sides", 2, 14),
-    Figure("cost-30.syncs", "30 facts, fsyncs", 1, 6),
-    Figure("depot.rate", "a depot's core, meetings a second", None, 80, more_is_better=True),
+    Figure("cost-30.cpu-ms", "30 facts one way, CPU ms", 2, 14),
+    Figure("cost-30.syncs", "30 facts one way, fsyncs", 1, 6),
+    Figure("depot.rate", "meetings a second for one core of a depot", None, 80, more_is_better=True),
     Figure("bad-day.s", "500 revocations from one depot to 500 callers, s", None, 10),
     Figure("bad-day.api-ms", "the slowest 1% of that depot's API meanwhile, ms", None, 50),
-    Figure("airtime.percent", "one live thief's share of a small fleet's airtime, %", None, 5),
+    Figure("airtime.percent", "one thief's share of a small fleet's airtime, %", None, 5),
+]
+SCENARIOS = [
+    Figure("meetings", "`meetings`: round trips to a revocation", 0.54, 0.8),
+    Figure("meetings.sync", "`meetings`: time to swap all facts, in floors", 1, 1.3),
+    Figure("meetings.fact-bytes", "`meetings`: bytes on the link for each fact", 122),
+    Figure("meetings.idle-bytes", "`meetings`: bytes with nothing to swap", None, 2500),
+    Figure("meetings-weak", "`meetings-weak`: round trips to a revocation", 0.54, 0.9),
+    Figure("meetings-weak.sync", "`meetings-weak`: time to swap all facts, in floors", 1, 1.3),
+    Figure("week-behind", "`week-behind`: round trips to a revocation", 0.54, 0.8),
+    Figure("week-behind.cut-facts", "`week-behind`: facts that cross in a meeting of 3 s"),
+    Figure("week-behind.fast-s", "`week-behind`: the slowest catching up on a fast link, s"),
+    Figure("meetings-flash", "`meetings` on a phone's flash: round trips to a revocation", 0.74, 1.1),
+    Figure("meetings-flash.sync", "`meetings` on a phone's flash: time to swap all facts, in floors", 1, 1.4),
+    Figure("floods", "`floods`: round trips to a revocation", None, 4),
+    Figure("harder-floods", "`harder-floods`: round trips to a revocation", None, 4),
+    Figure("worst-flood", "the worst saved flood, simulated: round trips to a revocation", None, 8),
+    Figure("after-a-start", "a revocation in the first meeting after a start, round trips", None, 1.5),
+    Figure("during-a-merge", "a revocation during a merge of the index, round trips", None, 1.5),
+    Figure("crowd", "200 devices that each bring a revocation to one depot, round trips", None, 8),
+]
+BACKLOGS = [
     Figure("week.s", "a week's backlog, s", 1.1, 3),
     Figure("week-flash.s", "a week's backlog on a phone's flash, s", 1.1, 4),
     Figure("week-one-core.s", "a week's backlog on one core, s", 4.2, 8),
+    Figure("empty.s", "filling an empty device by a meeting, s", 24, 50),
+    Figure("import.s", "filling an empty device by `import`, s", 24, 50),
+]
+CALLS = [
+    Figure("question.library-us", "a question to the Rust library, CPU µs", 5, 20),
+    Figure("question.python-us", "a question through the Python bindings, µs"),
+    Figure("question.api-us", "a question by the local API, the daemon's CPU µs", 25, 60),
+    Figure("check.ms", "a question by `meetsync check`, ms"),
+    Figure("revoke.ms", "revoking a device by the local API, ms"),
+    Figure("status.ms", "`status` by the local API after 300 new facts, ms"),
 ]
 DEVICE = [
     Figure("start.ms", "a start and its first meeting, ms", 15, 60),
@@ -82,20 +102,15 @@ DEVICE = [
     Figure("cold.ms", "a cold start and its first meeting, ms"),
     Figure("cold.mib", "a cold start and its first meeting, MiB read", 4, 16),
     Figure("cold.idle-mib", "a cold start until idle, MiB read", 4, 16),
-    Figure("question.library-us", "a question to the library, CPU µs", 5, 20),
-    Figure("question.api-us", "a question by the local API, CPU µs", 25, 60),
-    Figure("status.ms", "`status` after new facts, ms"),
-    Figure("disk.bytes", "the whole folder, bytes a fact", 122, 260),
-    Figure("keep-region.mb", "a phone that keeps the busiest region, MB", None, 100),
-    Figure("keep-team.mb", "a phone that keeps a usual team, MB", None, 30),
-    Figure("keep-busiest-team.mb", "a phone that keeps the busiest team, MB", None, 30),
-    Figure("radio.meetings", "a radio's day, simulated, meetings", None, 3000),
-    Figure("radio.mb", "a radio's day, simulated, MB", None, 15),
+    Figure("disk.bytes", "the device's folder, bytes for each fact", 122, 260),
+    Figure("keep-region.mb", "the folder of a phone that keeps the busiest region, MB", None, 100),
+    Figure("keep-team.mb", "the folder of a phone that keeps a usual team, MB", None, 30),
+    Figure("keep-busiest-team.mb", "the folder of a phone that keeps the busiest team, MB", None, 30),
+    Figure("radio.meetings", "a radio's simulated day, meetings", None, 3000),
+    Figure("radio.mb", "a radio's simulated day, MB", None, 15),
 ]
 JOBS = [
-    Figure("empty.s", "filling an empty device by a meeting, s", 24, 55),
     Figure("provision.s", "`provision`, s", 24, 45),
-    Figure("import.s", "`import`, s", 24, 55),
     Figure("audit.s", "`audit`, s", 24, 40),
     Figure("export.s", "`export`, s", 8, 15),
     Figure("compact.s", "`compact` with nothing to drop, s", None, 45),
@@ -112,7 +127,7 @@ MEMORY = [
     Figure("compact.mib", "`compact` with nothing to drop", None, PEAK_MIB),
     Figure("compact-cut.mib", "`compact` after 50 revocations", None, PEAK_MIB),
 ]
-BY_NAME = {figure.name: figure for figure in [*REVOCATIONS, *MEETINGS, *DEVICE, *JOBS, *MEMORY]}
+BY_NAME = {figure.name: figure for figure in [*REVOCATIONS, *MEETINGS, *SCENARIOS, *BACKLOGS, *CALLS, *DEVICE, *JOBS, *MEMORY]}
 
 # The comparison with negentropy has a figure for each difference, age, way and unit.
 DIFFERENCES, AGES = [0, 30, 300, 3000], ["recent", "scattered"]

@@ -11,7 +11,27 @@ from string import Template
 from typing import Any
 
 import plots
-from figures import AGES, BY_NAME, DEVICE, DIFFERENCES, JOBS, MEETINGS, MEMORY, REVOCATIONS, UNITS, WAYS, Figure, judged, show
+from figures import (
+    AGES,
+    BACKLOGS,
+    BY_NAME,
+    CALLS,
+    DEVICE,
+    DIFFERENCES,
+    FIRST,
+    JOBS,
+    MEETINGS,
+    MEMORY,
+    NEW_NAME,
+    OLD_NAME,
+    REVOCATIONS,
+    SCENARIOS,
+    UNITS,
+    WAYS,
+    Figure,
+    judged,
+    show,
+)
 from runs import Runs, Series
 from stage import HOME
 
@@ -26,7 +46,9 @@ def bold(text: str, is_bold: object) -> str:
     return f"**{text}**" if is_bold else text
 
 
-def cell(series: Series) -> str:
+def cell(series: Series | None) -> str:
+    if not series:
+        return ""
     least, most = show(series.judged[0]), show(series.judged[-1])
     spread = f" ({least} to {most})" if least != most else ""
     return show(series.median) + spread + (f", [{series.failed} failed](#how-it-was-measured)" if series.failed else "")
@@ -37,22 +59,45 @@ def usual(series: Series | None) -> str:
     return show(median(judged(spread["median"]) for spread in spreads)) if spreads else ""
 
 
+def filled_columns(head: list[str], rows: list[list[str]]) -> str:
+    kept = [column for column in range(len(head)) if any(row[column] for row in rows)]
+    return table([head[column] for column in kept], ([row[column] for column in kept] for row in rows)) if rows else "**Not measured.**"
+
+
 def figure_table(runs: Runs, figures: list[Figure], unit: str = "") -> str:
-    """Columns that would be empty are left out."""
-    head, rows = [unit, "measured", "median meeting", "0.1.0", "limit", "target", "runs"], []
+    """Rows that were not measured are left to `not_measured`."""
+    rows = []
     for figure in figures:
         new, old = runs.pair(figure.name)
-        where = dict.fromkeys(f"{len(series.values)} on {series.machine}" for series in (new, old) if series)
-        measured = bold(cell(new), new.misses(figure)) if new else "**not measured**"
+        if not new:
+            continue
+        first = runs.series(figure.name, [FIRST])
+        where = dict.fromkeys(f"{len(series.values)} on {series.machine}" for series in (new, old, first) if series)
         bounds = ["" if bound is None else f"{bound:,g}" for bound in (figure.limit, figure.target)]
-        rows.append([figure.words, measured, usual(new), cell(old) if old else "", *bounds, "; ".join(where)])
-    kept = [column for column in range(len(head)) if any(row[column] for row in rows)]
-    return table([head[column] for column in kept], ([row[column] for column in kept] for row in rows))
+        rows.append([figure.words, bold(cell(new), new.misses(figure)), usual(new), cell(old), cell(first), *bounds, "; ".join(where)])
+    return filled_columns([unit, NEW_NAME, "its median meeting", OLD_NAME, "first version", "limit", "target", "runs"], rows)
+
+
+def variants(runs: Runs, names: list[str]) -> str:
+    """A column for each variant, as `--variant` has named it in the records."""
+    figures = [*REVOCATIONS, *BACKLOGS, *MEMORY]
+    words = [figure.words + ", peak MiB" * (figure in MEMORY) for figure in figures]
+    rows = [[cell(runs.series(figure.name, runs.commits, name)) for name in names] for figure in figures]
+    return filled_columns(["", *names], [[label, *row] for label, row in zip(words, rows, strict=True) if any(row)])
+
+
+def small_store(runs: Runs) -> str:
+    rows = [[figure.words, *map(cell, runs.pair(f"small-{figure.name}"))] for figure in CALLS]
+    return filled_columns(["with 100,000 facts", NEW_NAME, OLD_NAME], [row for row in rows if row[1]])
 
 
 def score(runs: Runs) -> str:
-    judged_rows = [(figure, runs.pair(name)[0]) for name, figure in BY_NAME.items() if figure.target]
-    return f"{sum(1 for figure, new in judged_rows if new and not new.misses(figure))} of {len(judged_rows)}"
+    verdicts = [new.misses(figure) for name, figure in BY_NAME.items() if figure.target and (new := runs.pair(name)[0])]
+    return f"{verdicts.count(False)} of the {len(verdicts)}"
+
+
+def not_measured(runs: Runs) -> str:
+    return "\n".join(f"  - {figure.words}" for name, figure in BY_NAME.items() if not runs.pair(name)[0])
 
 
 def failures(runs: Runs) -> str:
@@ -111,19 +156,25 @@ def checks(listed: list[Any]) -> str:
 
 def write() -> None:
     about = tomllib.loads((RESULTS / "page.toml").read_text())
-    runs = Runs(RESULTS / "runs.jsonl", about["commit"])
+    runs = Runs(RESULTS / "runs.jsonl", about["commits"])
     plots.against_targets(runs, REVOCATIONS, RESULTS / "revocations.svg")
-    plots.against_targets(runs, [*MEETINGS, *DEVICE, *JOBS], RESULTS / "costs.svg")
+    plots.against_targets(runs, [*MEETINGS, *BACKLOGS, *CALLS, *DEVICE, *JOBS], RESULTS / "costs.svg")
     text = Template(Path(__file__).with_name("page.template").read_text()).substitute(
-        commit=runs.commit,
         score=score(runs),
         revocations=figure_table(runs, REVOCATIONS, "round trips"),
+        mixed=variants(runs, ["0.3.0 dials 0.2.0", "0.2.0 dials 0.3.0"]),
+        scenarios=figure_table(runs, SCENARIOS),
+        backlogs=figure_table(runs, BACKLOGS),
+        switches=variants(runs, ["default", "without IFMA", "with `ample_memory`"]),
+        calls=figure_table(runs, CALLS, "with 3 million facts"),
+        small_store=small_store(runs),
+        not_measured=not_measured(runs),
         meetings=figure_table(runs, MEETINGS),
         device=figure_table(runs, DEVICE),
         jobs=figure_table(runs, JOBS),
         memory=figure_table(runs, MEMORY, "MiB"),
         negentropy=negentropy(runs),
-        fleets="\n\n".join(fleet(folder) for folder in sorted(RESULTS.glob("fleet/*/"))) or "None is recorded.",
+        fleets="\n\n".join(fleet(RESULTS / "fleet" / name) for name in about["fleets"]),
         checks=checks(about.get("check", [])),
         machines=table(["machine", ""], ([name, words] for name, words in about["machines"].items())),
         failures=failures(runs),

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import matplotlib
-from figures import AGES, DIFFERENCES, NEVER, WAYS, Figure
+from figures import AGES, DIFFERENCES, NEVER, NEW_NAME, OLD_NAME, WAYS, Figure
 from matplotlib import figure as drawing
 from runs import Runs
 
@@ -13,12 +13,12 @@ BLUE, GREY, ORANGE = "#0b62a4", "#999999", "#d9730d"
 
 
 def against_targets(runs: Runs, figures: list[Figure], file: Path) -> None:
-    rows = [(figure, figure.target) for figure in figures if figure.target]
+    rows = [(figure, figure.target) for figure in figures if figure.target and runs.pair(figure.name)[0]]
     plot = drawing.Figure(figsize=(9, 1 + 0.22 * len(rows)), layout="constrained")
     axes, marks = plot.subplots(), {}
     for row, (figure, target) in enumerate(rows):
         new, old = runs.pair(figure.name)
-        for series, name, colour in [(old, "0.1.0", GREY), (new, runs.commit, BLUE)]:
+        for series, name, colour in [(old, OLD_NAME, GREY), (new, NEW_NAME, BLUE)]:
             if series and NEVER not in series.judged:
                 values = [series.median, *series.judged]
                 middle, *each = (target / value if figure.more_is_better else value / target for value in values)

@@ -6,7 +6,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-from figures import BASELINE, Figure, judged
+from figures import BASELINE, FIRST, Figure, judged
 from stage import FULL_WORLD
 
 
@@ -14,7 +14,6 @@ from stage import FULL_WORLD
 class Series:
     """The runs of one figure, for one commit on one machine."""
 
-    commit: str
     machine: str
     values: list[Any]
     # How many of them failed a check.
@@ -33,23 +32,22 @@ class Series:
 
 
 class Runs:
-    def __init__(self, file: Path, commit: str) -> None:
-        self.commit, self.records = commit, [json.loads(line) for line in file.read_text().splitlines()]
+    def __init__(self, file: Path, commits: list[str]) -> None:
+        """`commits` are those that stand for the release."""
+        self.commits, self.records = commits, [json.loads(line) for line in file.read_text().splitlines()]
         for record in self.records:
-            if record["commit"] not in (commit, BASELINE) or record["facts"] != FULL_WORLD:
+            if record["commit"] not in (*commits, BASELINE, FIRST) or record["facts"] != FULL_WORLD:
                 raise SystemExit(f"{file} has a run of {record['commit']} with {record['facts']} facts, which is not for this page")
 
-    def series(self, name: str, commit: str, machine: str | None = None) -> Series | None:
-        """On that machine if it has any, and otherwise on the last that does."""
-        having = [record for record in self.records if record["commit"] == commit and name in record["figures"]]
+    def series(self, name: str, commits: list[str], variant: str | None = None) -> Series | None:
+        """On the last machine that has any."""
+        chosen = [record for record in self.records if record["commit"] in commits and record.get("variant") == variant]
+        having = [record for record in chosen if name in record["figures"]]
         if not having:
             return None
-        machines = [record["machine"] for record in having]
-        chosen = machine if machine and machine in machines else machines[-1]
-        shown = [record for record in having if record["machine"] == chosen]
-        return Series(commit, chosen, [each["figures"][name] for each in shown], sum(bool(each["failure"]) for each in shown))
+        shown = [record for record in having if record["machine"] == having[-1]["machine"]]
+        return Series(shown[0]["machine"], [each["figures"][name] for each in shown], sum(bool(each["failure"]) for each in shown))
 
     def pair(self, name: str) -> tuple[Series | None, Series | None]:
-        """This commit's, and the baseline's."""
-        new = self.series(name, self.commit)
-        return new, self.series(name, BASELINE, new.machine if new else None)
+        """The release's, and the baseline's."""
+        return self.series(name, self.commits), self.series(name, [BASELINE])
