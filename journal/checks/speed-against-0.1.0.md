@@ -157,7 +157,7 @@ They take about 235, 80 and 170 s, and on 0.1.0 235, 140 and 180 s. Over a whole
 
 ## At `c588430d` and `215e0d4c`
 
-Two benchmarks of under an hour each, on two more machines of that kind. [The results](../../bench/results/README.md) are the second, with the first's runs of 0.1.0 for the slow rows.
+Two benchmarks of under an hour each, on two more machines of that kind. [The results](../results/release-0.2.0/README.md) are the second, with the first's runs of 0.1.0 for the slow rows.
 Three runs in turn of every row take about two hours, so only the everyday rows of `215e0d4c` had them. No run is left out, and [the first's raw data](../results/runs-of-c588430d.jsonl) is kept. Revocations are in round trips, median/slowest 1%.
 
 | | first: 0.1.0 | `c588430d` | second: 0.1.0 | `215e0d4c` | target |

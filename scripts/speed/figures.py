@@ -117,7 +117,7 @@ JOBS = [
     Figure("compact-cut.s", "`compact` after 50 revocations, s", 8, 45),
 ]
 MEMORY = [
-    Figure("idle.mib", "idle, after a backlog", None, IDLE_MIB),
+    Figure("idle.mib", "idle after a backlog", None, IDLE_MIB),
     Figure("week.mib", "a week's backlog", None, PEAK_MIB),
     Figure("empty.mib", "filling an empty device", None, PEAK_MIB),
     Figure("provision.mib", "`provision`", None, PEAK_MIB),

@@ -81,7 +81,7 @@ def figure_table(runs: Runs, figures: list[Figure], unit: str = "") -> str:
 def variants(runs: Runs, names: list[str]) -> str:
     """A column for each variant, as `--variant` has named it in the records."""
     figures = [*REVOCATIONS, *BACKLOGS, *MEMORY]
-    words = [figure.words + ", peak MiB" * (figure in MEMORY) for figure in figures]
+    words = [figure.words + ", MiB" * (figure in MEMORY) for figure in figures]
     rows = [[cell(runs.series(figure.name, runs.commits, name)) for name in names] for figure in figures]
     return filled_columns(["", *names], [[label, *row] for label, row in zip(words, rows, strict=True) if any(row)])
 
@@ -124,7 +124,7 @@ def negentropy(runs: Runs) -> str:
 def played(report: Any, summary: str) -> Iterator[str]:
     """The lab's own verdicts, so that its targets are not stated twice."""
     broken, trips = len(report["violations"]), report["revoked_round_trips"]
-    yield "Devices: {nodes:,}. Machines: {machines:,}. Meetings: {meetings:,}, in {seconds:,.0f} s.".format_map(report)
+    yield "Devices: {nodes:,}. Machines: {machines:,}. Meetings: {meetings:,}.".format_map(report)
     yield bold(f"Violations of a promise: {broken:,}, with {report['answers_checked']:,} answers checked.", broken)
     yield f"Round trips for the median revocation: {show(judged(trips['p50']))}."
     for verdict, words in re.findall(r"^(met|MISSED): +(.*)", summary, re.MULTILINE):
@@ -142,16 +142,11 @@ def fleet(folder: Path) -> str:
     about, summary = tomllib.loads((folder / "about.toml").read_text()), (folder / "summary.txt").read_text()
     report, path = folder / "report.json", folder.relative_to(RESULTS)
     lines = played(json.loads(report.read_text()), summary) if report.exists() else forecast(summary)
-    parts = [f"### {about['title']}", f"At `{about['commit']}`. {about['note']} [All its figures and plots]({path})."]
+    parts = [f"### {about['title']}", f"{about['note']} It ran `{about['commit']}`. [All its figures and plots]({path})."]
     parts.append("\n".join(f"- {line}" for line in lines))
     if "plot" in about:
         parts.append(f"![{about['title']}]({path}/{about['plot']})")
     return "\n\n".join(parts)
-
-
-def checks(listed: list[Any]) -> str:
-    rows = [[f"[{c['name']}]({c['link']})", f"`{c['commit']}`", c["size"], bold(c["result"], c.get("failed"))] for c in listed]
-    return table(["check", "commit", "size", "result"], rows) if rows else "None is recorded."
 
 
 def write() -> None:
@@ -165,7 +160,7 @@ def write() -> None:
         mixed=variants(runs, ["0.3.0 dials 0.2.0", "0.2.0 dials 0.3.0"]),
         scenarios=figure_table(runs, SCENARIOS),
         backlogs=figure_table(runs, BACKLOGS),
-        switches=variants(runs, ["default", "without IFMA", "with `ample_memory`"]),
+        switches=variants(runs, ["default settings", "with `ample_memory`"]),
         calls=figure_table(runs, CALLS, "with 3 million facts"),
         small_store=small_store(runs),
         not_measured=not_measured(runs),
@@ -175,8 +170,7 @@ def write() -> None:
         memory=figure_table(runs, MEMORY, "MiB"),
         negentropy=negentropy(runs),
         fleets="\n\n".join(fleet(RESULTS / "fleet" / name) for name in about["fleets"]),
-        checks=checks(about.get("check", [])),
-        machines=table(["machine", ""], ([name, words] for name, words in about["machines"].items())),
+        machines=table(["machine", "what it is"], ([name, words] for name, words in about["machines"].items())),
         failures=failures(runs),
     )
     (RESULTS / "README.md").write_text(text)
