@@ -10,3 +10,4 @@ Each change was read by someone who did not write it. Nothing was run for this.
 | The part `partial` of the check of promises gives release 0.2.0 to the tests of that release, and no longer to those of 0.1.0 | Accepted. The tests of 0.1.0 are then skipped unless its program is named |
 | The phones of the drill of requests have no ballast | Accepted. They only sign |
 | The checker counts a partial caller as caught up after a cut meeting, from when it is seen to hold all that the peer owed it | Accepted on its description. That is **wider** than before, and is the definition of having caught up |
+| `no_cut_gives_a_wrong_roster` cuts a fresh device at each point, since a device now tries heads ever more seldom | Accepted. It still cuts the earlier device at each point and checks its answers, and now also asserts that heads came first |
