@@ -7,7 +7,6 @@ use super::Agreement;
 use super::support::HasSay;
 use super::{AnswerContext, NoAnswer};
 use crate::fact::Scope;
-use crate::store::Position;
 use crate::store::address::{self, Span, Spans, Tier};
 
 /// What an answer about a team's rosters may rest on.
@@ -32,22 +31,6 @@ impl AnswerContext<'_> {
         let trust = &self.trust;
         Ok(trust.highest_version(team)? == trust.apparent_roster(team)?.map(|it| it.version)
             && trust.admins_of(team, trust.view().caps().team_admins)?.is_some())
-    }
-
-    /// Where the log has the latest roster of a conflict at the top, above version `lowest`, if a meeting that moves only
-    /// the heads of `team` has gone on since. That peer may hold any version below it, so an earlier agreement gives no answer.
-    pub(super) fn conflict_from_heads(
-        &self,
-        team: &Scope,
-        lowest: u64,
-    ) -> Result<Option<Position>, NoAnswer> {
-        let view = self.trust.view();
-        let by_heads =
-            self.agreements.iter().filter(|it| it.generation == view.generation() && !it.speaks_for(team));
-        let Some(end) = by_heads.map(|it| it.log_end).max() else { return Ok(None) };
-        let top = self.trust.window(view.rosters(team)?, u64::MAX, 1)?.pop_last();
-        let lists = top.into_iter().filter(|(version, _)| *version > lowest).flat_map(|(_, lists)| lists);
-        Ok(lists.map(|list| list.at).filter(|at| *at < end).max())
     }
 
     /// The newest agreement whose heads stand in for the rosters of `team` from version `lowest` up.

@@ -240,11 +240,8 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined_admin(team)? {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
-        let conflict = self.conflict_from_heads(team, lowest)?;
         self.support_for_all_of(Subject::Team(team, lowest), |may_count| {
-            let has_say = |it: &Agreement| {
-                it.speaks_for(team) && may_count(it) && conflict.is_none_or(|at| at < it.log_end)
-            };
+            let has_say = |it: &Agreement| it.speaks_for(team) && may_count(it);
             let by_rosters = match is_kept {
                 true => self.support_for_versions(team, lowest, &has_say)?,
                 false if self.uncompared.peers.is_some() => Err(Staleness::NotKept),

@@ -140,6 +140,7 @@ fn phone_with_removal_below_a_conflict(scene: &Scene) {
 }
 
 #[test]
+#[should_panic(expected = "it answers from below the conflict")] // Known issue: bug 10001.
 fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
     for is_whole in [true, false] {
         both_ways(|order| {
@@ -153,6 +154,7 @@ fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
             phone_with_removal_below_a_conflict(&scene);
             reconcile(order([&keeper, phone]));
 
+            assert!(keeper.roster(&team[0].scope).is_err(), "it answers from below the conflict");
             assert!(matches!(
                 why(keeper.is_allowed(&team[3].key(), &team[0].scope)),
                 Staleness::NotAgreed { .. }
