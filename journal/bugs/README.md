@@ -918,6 +918,10 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
 | [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | open (wrong yes) |
 | [10400](bug-10400-a-summary-fits-every-head.md) | The summary of the roster names fitted every head | fixed. |
+| [10401](bug-10401-provision-advises-a-confirmed-device.md) | `provision` asks for a confirmed device's snapshot when it has just been given one | open (cost) |
+| [10402](bug-10402-one-message-below-a-revoked-key.md) | One message of facts below a revoked key can leave after the revocation | open (cost) |
+| [10403](bug-10403-a-meeting-with-a-busy-phone-leaves-admins-unsettled.md) | A meeting with a busy partial device leaves some admins' subtrees unsettled | open (stall) |
+| [10404](bug-10404-a-wiped-device-reads-much-in-an-idle-meeting.md) | A wiped device made 10,836 reads in a meeting that moved nothing | open (cost) |
 | [10800](bug-10800-heads-take-every-short-meeting.md) | Heads take every short meeting of a device that cannot answer yet | fixed before any release. A device that could not answer about all teams compared heads ahead of other facts in every meeting. If those were too short for that, it caught up far more slowly or not at all. |
 | [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost if it was never written | open (wrong yes) |
 | [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | open (stall) |
