@@ -58,6 +58,7 @@ The counts are of `5ee1ee30` and `4412dc37`. "The new recorder" is described [be
 | `5ee1ee30` | upgraded, with shorter gaps between faults | 182 | 68,629 | nothing |
 | `4412dc37` | mixed | 188 | 76,309 | 23 answers by what is left of 9900 |
 | `4412dc37` | upgraded, with shorter gaps between faults | 211 | 75,529 | nothing |
+| `79b4c921` | mixed | 183 | 81,247 | 12 answers by 10001, 4 by what is left of 9900, and 4 under limit C after a new disk |
 
 After the fix for 9900, every such answer rested on a witness that the device had met after the old peer. None rested on an earlier one.
 
@@ -93,7 +94,7 @@ After the fix for 9900, every such answer rested on a witness that the device ha
 - **`full` on `4412dc37`.** One device refused 29 questions as `facts_missed`. It had been given a new disk, was killed 0.3 s into its first start, and was wiped. Its log names rosters without names as the cause. The manual allows that refusal if the names were unwritten, and the judge does not know that a kill can leave them so. This was read from the record and the code, and was not staged. The judge is unchanged.
 - **The refusals for 10001** were each about a team with two lists under its top version, just after a meeting with a partial peer. The two in `phones_mixed` on `5ee1ee30` were not looked at singly.
 
-The runs on `79b4c921` had not ended when this was written.
+On `79b4c921`, `phones_full` passed. In both of its passing runs one device needed an operator, which the judge counts under limit C.
 
 ## The simulator
 
@@ -103,9 +104,9 @@ The `checked` profile, with both judges. Each build had about as many seeds in e
 | --- | --- | --- | --- | --- | --- |
 | `0c221f11` | 13,100 | 104000000 | 9 | 7,732 | 4,998 |
 | `5ee1ee30` | 26,500 | 105000000 | 12 | 15,678 | 10,139 |
-| `4412dc37` | 17,400 | 106000000 | 7 | 10,409 | 6,715 |
+| `4412dc37` | 23,800 | 106000000 | 7 | 14,097 | 9,094 |
 
-That makes 43,900 seeds on the two builds after the last new mechanism. The open bugs that the judges recognise and count are 1341, 2602 and 2603, each of which needs an operator. Batches that were stopped to free the cores are not counted: 9 on the first build and 4 on the second, and 12 on the third.
+That makes 50,300 seeds on the two builds after the last new mechanism. The open bugs that the judges recognise and count are 1341, 2602 and 2603, each of which needs an operator. Batches that were stopped to free the cores are not counted: 9 on the first build and 4 on the second.
 Seed 99101200 of `--behind`, which [an earlier check](check-of-lean-and-the-stream.md#the-simulator) had stopped, does not hang. It passes after eight minutes with its trace.
 
 The first three digits of a seed give its build. "Contract" says whether the contract's judge alone fails it. Replay one with `meetsync-sim --seed N` and its mode, on that build.
@@ -121,13 +122,15 @@ The first three digits of a seed give its build. "Contract" says whether the con
 | 105203000 `--wide-damage` | passes | A meeting was still making its 1,100 probes, one for each round trip, when its time ran out. Its caps were tiny. **Partly traced** | probably a tiny cap |
 | 104401278 `--resuming` | promise 11 | The only trusted witness is honest in one meeting, and takes back its word in the next. That is limit B, and the judge's excuse is too narrow | the judge's |
 | 104100174 `--wide-damage`, 105501867 `--resuming` | passes | A log file is deleted, and the manifest has a bad sector. The judge demands a fact before maintenance has decoded it again. With that check put off, the second seed's device took the fact back from its own log | the judge's |
-| 104501366, 105001577 `--behind` | passes | A lying admin calls the witness revoked in another meeting, so the device refuses, as the manual says | the judge's |
+| 104501366, 105001577 `--behind`; 106202124 `--wide-damage` | passes | A lying admin calls the witness revoked in another meeting, so the device refuses, as the manual says. Prints showed it in the first two, and the third has the same liar and refusal | the judge's |
 | 105501240, 105502511 `--resuming` | passes | A kill falls after a roster is named and before it is acknowledged. After a wipe the device awaits it. **Read from the traces** | the judge's |
 | 105303788 `--at-home` | passes | A provisioned store finds the rosters' names damaged, and opens a gap. **Read from the trace** | the judge's |
 | 105501557 `--resuming` | passes | A follower agrees on a matching fingerprint, and its reply is never sent. The judge waits for the reply. **Read from the trace** | the judge's |
 | 105000892 `--behind` | promise 10 | The last questions find a flipped bit, and the device is given no time to repair it. With one more round the seed passes | the judge's |
 | 104500328 `--behind` | promise 1 | The simulator did not see a device sign a fact of over 16 KB, and called it forged | the simulator's, mended |
 | 106301152 `--at-home` | passes | At the default caps, one side gives up a meeting that has stopped moving, and the other is still open after 161 s. Both had had slow or failed reads. **Not traced** | not known |
+| 106402101 `--bulletins` | promise 10 | As bug 9902: the device asks for revocations again, after damage beside a write-ahead log of 4 bytes. **Partly traced** | probably a tiny cap |
+| 106601988 `--partial` | promise 10 | Two roots are each other's only witnesses, and both have had disk trouble. One refuses a roster, and the judge does not wait. With one more period the seed passes. It fails on the release's build too. **Partly traced** | probably the judge's |
 
 Nobody else has checked these causes. The judges' mistakes are left as they are.
 
@@ -148,6 +151,6 @@ Someone who did not write them read the first five changes.
 - **Power cuts on real processes.** A kill keeps what was written and not synced, so only the simulator would notice a missing sync.
 - **Slow links under faults.** The new recorder's links had no delay. The shorter opening beside a flood, and the early names of removals, were checked only for not changing an answer, and nothing shows how often they were used.
 - **Scale.** The largest fleet had 36 daemons and about 15,000 facts. The brief's figures for 40,000 devices, 3 million facts and a flood of a million are measured elsewhere.
-- **On the release's own build,** only `phones_full` and one fleet of the new recorder ran, and no seed. It differs from `4412dc37` only in the refusal for 10001. The parts marked "not run" did not run on that one either.
+- **On the release's own build,** only `phones_full` and one fleet of the new recorder ran, and three of the failing seeds, which still fail. It differs from `4412dc37` only in the refusal for 10001. The parts marked "not run" did not run on that one either.
 - Lying peers and wrong clocks on real processes, and the answers of release 0.2.0 itself.
 - The bindings, the console, sshd, TLS, Bluetooth and the radios, beyond the tests in the part `bulletins`.
