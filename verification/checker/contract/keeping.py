@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from ..judge.durability import droppable
+from ..judge.ending import has_higher_version
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh
 from ..judge.harm import BOTH, harmed_by, has_had_room, has_had_time_and_room
@@ -73,10 +74,7 @@ def lacking(history: History, run: Run, facts: int, has_compacted: bool) -> int:
 def is_replaced(history: History, run: Run, id: str) -> bool:
     """Whether it is a roster that the device need not keep, and the run began with a higher version by the same chain."""
     catalog, held = history.catalog, run.trust(run.listings[0].length)
-    if id not in history.views or catalog.kind(id) != "roster" or history.keeps_fact(run.device, id):
-        return False
-    by_its_chain = (other for other in catalog.rosters[catalog.body(id)["team"]] if catalog.chain(other) == catalog.chain(id))
-    return any(held.holds(other) and catalog.body(other)["version"] > catalog.body(id)["version"] for other in by_its_chain)
+    return id in history.views and not history.keeps_fact(run.device, id) and has_higher_version(catalog, id, held.holds)
 
 
 def check_in_force(history: History, findings: Findings, run: Run) -> None:

@@ -56,6 +56,14 @@ def late_bulletins(history):
     return {id for id, view in history.views.items() if history.catalog.is_bulletin(id) and view["date"] > earliest}
 
 
+def has_higher_version(catalog, id, holds):
+    """Whether it is a roster, and `holds` is true of a higher version of it by the same chain."""
+    if catalog.kind(id) != "roster":
+        return False
+    by_its_chain = (other for other in catalog.rosters[catalog.body(id)["team"]] if catalog.chain(other) == catalog.chain(id))
+    return any(holds(other) and catalog.body(other)["version"] > catalog.body(id)["version"] for other in by_its_chain)
+
+
 def check_part(history, findings, device, part, whole, late):
     """A partial device has all that it keeps, and has passed on all that it holds."""
     own, everything = set(part.all_live()) - late, set(whole.all_live()) - late
@@ -63,6 +71,8 @@ def check_part(history, findings, device, part, whole, late):
     findings.require(not lacking, CONVERGENCE, device, f"lacks {len(lacking)} facts that it keeps, such as {lacking[:3]}")
     # Another's notice that it does not keep is taken only for the revocation in it.
     stranded = [id for id in own - everything if id not in history.catalog.revoked_by or history.keeps_fact(device, id) or history.keys[device] in (history.catalog.chain(id) or ())]
+    # Of a team that it does not keep, it passes on only each chain's highest roster.
+    stranded = [id for id in stranded if history.keeps_fact(device, id) or not has_higher_version(history.catalog, id, (own & everything).__contains__)]
     findings.require(not stranded, CONVERGENCE, device, f"has not passed on {len(stranded)} facts, such as {stranded[:3]}")
     split = [key for key in history.catalog.revocations for one, other in ((part, whole), (whole, part)) if one.revoked(key) and other.trusted(key)]
     findings.require(not split, CONVERGENCE, device, f"differs from the whole devices on whether {split[:3]} are revoked")

@@ -2,7 +2,10 @@
 import unittest
 
 from ..contract.lines import AS_WHOLE, HONEST, SAME
-from .story import FIRST, KIT, Script, in_force, roster, stale
+from ..judge import ending
+from ..judge.findings import Findings
+from ..judge.history import History
+from .story import FIRST, KIT, Script, in_force, roster, stale, view
 from .test_contract import violations
 
 
@@ -53,6 +56,28 @@ class CutVisitor(Script):
             self.follow(device)
 
 
+class Stranded(Script):
+    """Only the partial device `b` still holds `r1`. Its signer has replaced it with `r2`, and `other` is another admin's."""
+
+    KIT = [*KIT, roster("r1", 1, "C"), roster("r2", 2), view("other", "B", "eb", kind="roster", team="t", version=3, members=[])]
+    DEVICES = "ab"
+
+    def chapters(self):
+        return (self.holding,)
+
+    def holding(self):
+        self.events[0]["keeps"] = {"b": self.said("it keeps", ["elsewhere"])}
+        self.start("a", *FIRST, *self.said("a holds", ["r2"]))
+        self.start("b", *FIRST, "r1", *self.said("b also holds", ["r2"]))
+
+
+def complaints_at_the_end(lies):
+    history, findings = History([Stranded(lies).events], skew=0.001), Findings()
+    part, whole = (history.runs_of[device][-1].most_trust() for device in "ba")
+    ending.check_part(history, findings, "b", part, whole, late=set())
+    return " ".join(findings.violations[ending.CONVERGENCE])
+
+
 class Partial(unittest.TestCase):
     def test_an_honest_one_passes(self):
         self.assertEqual(violations(Phone, {}), set())
@@ -69,3 +94,9 @@ class Partial(unittest.TestCase):
         self.assertEqual(violations(CutVisitor, {}), set())
         for lies in {"it gets": []}, {"it keeps": []}, {"the meeting": {**CutVisitor.CUT, "witnessed": False}}:
             self.assertIn(AS_WHOLE, violations(CutVisitor, lies))
+
+    def test_it_need_not_pass_on_a_replaced_roster_of_a_team_that_it_does_not_keep(self):
+        self.assertEqual(complaints_at_the_end({}), "")
+        for lies in {"it keeps": ["t"]}, {"a holds": []}, {"b also holds": []}, {"a holds": ["other"], "b also holds": ["other"]}:
+            with self.subTest(lies=lies):
+                self.assertRegex(complaints_at_the_end(lies), "has not passed on .*'r1'")
