@@ -927,5 +927,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | open (stall) |
 | [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | open (cost) |
 | [10902](bug-10902-a-basis-depends-on-the-order.md) | The basis of an edit depended on the order in which a conflict had come | fixed. |
+| [10903](bug-10903-an-empty-file-of-roster-names.md) | A wipe before the first commit stopped the answers about teams | fixed. |
 
 <!-- to here -->

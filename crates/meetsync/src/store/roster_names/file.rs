@@ -154,6 +154,12 @@ impl SecondHead {
         self.change(|state| state.head = Some(head))
     }
 
+    /// Writes the summary if the file is still empty. Once the folder has other files, an empty one counts as lost.
+    pub(super) fn write_first_summary(&self) {
+        let is_empty = |state: &&State| state.head.is_none() && state.file.size().is_ok_and(|size| size == 0);
+        self.state.lock().as_ref().filter(is_empty).map(State::write_durably);
+    }
+
     pub(super) fn note_hole(&self) {
         self.change(|state| state.summary.has_hole = true);
     }

@@ -84,6 +84,9 @@ impl Store {
             tracing::warn!(%error, "could not name the store's rosters in the second folder");
             second.note_hole();
         }
+        if view.len() > 0 {
+            second.write_first_summary();
+        }
     }
 
     pub(super) fn are_names_due(&self) -> bool {

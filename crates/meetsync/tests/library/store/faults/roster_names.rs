@@ -335,3 +335,11 @@ fn a_new_head_beside_an_old_summary_does_not_pass_for_having_named_a_roster() {
     maintain(&tablet.device);
     assert_eq!(answers_beside(&wiped(tablet), &rosters[..1])[0], Awaited);
 }
+
+/// Bug 10903.
+#[test]
+fn a_wipe_before_the_first_commit_beside_a_new_second_folder_opens_no_gap() {
+    let net = Network::new();
+    let tablet = Tablet { copy: FaultyDisk::default(), ..tablet(&net, &[]) }.restart();
+    assert_eq!(answers_beside(&wiped(tablet), &[]), [Version(0), Version(0)]);
+}
