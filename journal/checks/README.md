@@ -114,3 +114,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [a-newcomer-reads-the-manual](a-newcomer-reads-the-manual.md) | Five pages and the architecture, tried as a new user would |
 | [check-of-the-last-five-rules](check-of-the-last-five-rules.md) | The short sketch, named removals, heads first, and two refusals of partial devices |
 | [installing-release-0.3.0](installing-release-0.3.0.md) | The demo, the Debian package and an install from a git URL |
+| [repeating-the-real-run](repeating-the-real-run.md) | How often the history checker's short run fails by chance, and why |

@@ -93,3 +93,16 @@ A new listener with an earlier dialer was not timed.
 One run of `ae55698f`, with 500 callers and 100,000 facts, on a machine with other work. All had the 500 revocations after **19.8 s, where the target is 10**, and after 22.5 s with a kill at the peak.
 Four meetings were cut, and none of those callers lacked a revocation. The API's slowest 1% took 1.8 ms, and the depot held 176 MiB.
 It spent 132 ms of CPU for each caller, so its 4 cores alone need 16.5 s. [The next step](../decisions/bad-day.md) is to pack the same facts only once.
+
+## The bad day again
+
+Release 0.3.0's page has 17.4 s for the bad day, where the runs above have 10.5 to 12.1 s. So `233065d2` and `40af0ddd` ran in turn, with seed 270141, on an AMD Zen 3 of 32 cores without IFMA. The runs above were of a later build than `233065d2`, so this does not repeat them.
+
+| pair | `233065d2`: seconds; the depot's CPU ms for each caller | `40af0ddd` | seconds that their cores waited for the host |
+| --- | --- | --- | --- |
+| 1 | 26.0; 117 | 33.1; 133 | 222; 690 |
+| 2 | 14.2; 81 | 15.5; 93 | 158; 13 |
+| 3 | 27.1; 106 | 31.2; 127 | 751; 818 |
+
+Every answer was right. The host was noisy, and one program's times differ by more than the gap in question. **But the later code was slower in every pair, and took 14 to 20% more CPU for each caller.** That suggests a regression, which was not traced.
+In the first run of `40af0ddd`, two meetings were cut while their callers still lacked a revocation. Those callers called again, and got them.

@@ -1,0 +1,28 @@
+# Repeating the history checker's short run
+
+`verification/checker/tests/test_real_run.py` plays two fleets of real daemons under random faults in every run of the suite. It failed once shortly before release 0.3.0, so we ran it many times, six to twelve at once, to learn how often it fails and why.
+
+| program | fleets | failed |
+| --- | --- | --- |
+| `0c221f11`, a release build | 24 | 0 |
+| `0c221f11`, a debug build | 24 | 1 |
+| `79b4c921`, a debug build | 48 | 7 |
+
+The first failure, in the suite itself, was [the refusal below a conflict](../bugs/bug-10001-a-removal-below-a-conflict.md), which was taken out before these runs.
+
+| failures | what the judge said | outcome |
+| --- | --- | --- |
+| 4, one of them on `0c221f11` | A device refused as `facts_missed` without cause | Two were traced to [bug 10903](../bugs/bug-10903-an-empty-file-of-roster-names.md), which is fixed. The other two have the same words, and were not traced |
+| 1 | A partial device had not passed on a roster | **The judge was wrong,** and now asks for less. The roster was a replaced one of a team that the device does not keep, and the whole devices had lost it by wipes. Promise 10 covers only the scopes that both keep. A second reader accepted the change, and wrote its test |
+| 1 | A wiped device acted as if it had caught up, after a meeting that was cut | **Open.** It lacked only rosters of a subtree that may have been full, so the product is probably right. A second reader rejected our change of the judge: it rested on an empty `unsettled`, which every cut meeting reports |
+| 1 | A subkey was refused as `not_agreed`, after two cut meetings with its sponsor | **Open.** The sponsor's [digest of its revoked keys](../bugs/bug-7201-keys-below-a-carrier-that-are-not-named.md) may explain it. Not traced |
+| 1 | A device took a revocation of a key for which it already had another | **Open,** and not traced. No answer was wrong |
+
+**So this test can still fail by chance,** in about 3 of 48 fleets under that load. All three open kinds appeared only on the later build. That may mean that its new rules make them likelier, but the counts are too small to show it.
+
+## Two other judges
+
+The same reader read two changes of [the release's check](check-of-release-0.3.0.md).
+
+- That the part `regions` now fails on bug 10001 was accepted, since it is only stricter.
+- **The judge in `verification/checker/unattended` was found too broad, and has not been narrowed.** Once a partial device has met release 0.2.0, that judge allows its `not_kept` for good. So its runs do not show that this wait ends. The library's and the process tests do.
