@@ -8,7 +8,7 @@ It ran four builds without link-time optimisation, on a shared machine of 32 cor
 | `0c221f11` | the code before the release's last changes |
 | `5ee1ee30` | with the fix for bug 9900, a refusal that was to fix bug 10001, the early names of removals, heads first, and the shorter opening beside a flood |
 | `4412dc37` | with the fix for bug 10400, and four other small fixes |
-| `79b4c921` | the release's behaviour. The refusal that was to fix bug 10001 is taken out again, partly because of this check. **The two builds before it had that refusal** |
+| `79b4c921` | the release's behaviour, but for the later fix of [bug 10903](../bugs/bug-10903-an-empty-file-of-roster-names.md). The refusal that was to fix bug 10001 is taken out again, partly because of this check. **The two builds before it had that refusal** |
 
 ## The result
 
