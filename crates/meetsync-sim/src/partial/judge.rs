@@ -297,11 +297,7 @@ impl Phone {
             Body::Enrollment(terms) => terms.role == Role::Admin && terms.scope.holds(team),
             _ => false,
         };
-        let has_gap = || {
-            device
-                .trust()
-                .is_ok_and(|it| device.ledger().knows_of_missing_rosters(it.view()).unwrap_or(false))
-        };
+        let has_gap = || device.read().is_ok_and(|it| it.knows_of_missing_rosters().unwrap_or(false));
         self.has_had_disk_trouble
             && device.roster(team).is_err()
             && (has_gap() || handed_in.iter().filter(decides).any(|fact| !held.holds(fact)))

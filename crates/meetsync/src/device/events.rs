@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AllowanceWarning, CallerError, Device, DiskError, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
-use crate::revocations::Ahead;
+use crate::ingest::LedgerView;
 use crate::store::{Generation, Position, Record};
 use crate::trust::Trust;
 
@@ -182,7 +182,7 @@ impl Watcher {
 
     fn look(&mut self) -> Result<Changes, Error> {
         // Everything below would wait for the commit of those revocations.
-        if let events @ [_, ..] = &self.reported.note_ahead(&self.device.0.ledger.ahead())[..] {
+        if let events @ [_, ..] = &self.reported.note_ahead(&self.device.0.ledger.read()?)[..] {
             return Ok(Changes { events: events.to_vec(), wake_in: Some(Duration::ZERO) });
         }
         // Read the freshness first, so that `Fresh` never comes before the revocations of the meeting that
@@ -228,8 +228,8 @@ impl Watcher {
 }
 
 impl Reported {
-    fn note_ahead(&mut self, ahead: &Ahead) -> Vec<Event> {
-        let news = ahead.revocations().filter(|fact| !self.ahead.contains(&fact.id())).collect_vec();
+    fn note_ahead(&mut self, reading: &LedgerView) -> Vec<Event> {
+        let news = reading.ahead().filter(|fact| !self.ahead.contains(&fact.id())).collect_vec();
         self.ahead.extend(news.iter().map(|fact| fact.id()));
         let event = |fact: &Fact| {
             Some(Event::KeyRevoked { key: fact.revoked_key()?, by: fact.author(), id: fact.id() })

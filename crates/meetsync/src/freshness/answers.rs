@@ -27,7 +27,7 @@ pub struct Answer<T> {
 impl AnswerContext<'_> {
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, NoAnswer> {
         let trust = &self.trust;
-        let standing = if self.ahead.is_on(&[*key]) { Standing::Revoked } else { trust.standing(key)? };
+        let standing = trust.standing(key)?;
         let (grants, support) = match (standing, team) {
             // It may be a subkey somewhere else, which a device that holds everything would know.
             (Standing::CutOff, _) if self.holds_only_part() => (Vec::new(), self.support_for_everything()?),
@@ -108,7 +108,7 @@ impl AnswerContext<'_> {
 
     /// Why some questions would be refused. `None` if all are answered.
     pub fn partial_staleness(&self) -> Result<Option<Staleness>, NoAnswer> {
-        let (view, unvouched) = (self.trust.view(), self.ledger.unvouched_subtrees(self.trust.view())?);
+        let (view, unvouched) = (self.trust.view(), self.trust.unvouched_subtrees()?);
         let top = unvouched.first().and_then(|subtree| subtree.last().or(view.roots().first()));
         let declined = top.map(|key| Staleness::RevocationDeclined { key: *key });
         let unconfirmed = |key: &Key| Staleness::Unconfirmed { branch: *key };

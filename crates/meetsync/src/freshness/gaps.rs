@@ -68,7 +68,7 @@ impl AnswerContext<'_> {
 
     /// The refusal for an open gap, in which any roster or admin may be missing.
     pub(super) fn facts_missed(&self) -> Option<Staleness> {
-        self.ledger.gap_cause().map(|cause| match cause {
+        self.trust.gap_cause().map(|cause| match cause {
             Cause::HeldBackBy(peer) => Staleness::FactsMissed { peer: Some(peer) },
             _ => Staleness::FactsMissed { peer: None },
         })
@@ -80,13 +80,13 @@ impl AnswerContext<'_> {
     /// A yes for a chain needs no room: a revocation is always taken, and no other fact can undo a yes.
     pub(super) fn with_room(&self, subject: Option<Subject>, support: Support) -> Result<Support, NoAnswer> {
         let oldest = support.as_ref().ok().and_then(|index| self.agreements.get(*index));
-        if self.ledger.store().is_low_on_space()
-            || oldest.is_some_and(|oldest| self.ledger.has_declined_with_room_since(oldest.as_of))
+        if self.trust.ledger.store().is_low_on_space()
+            || oldest.is_some_and(|oldest| self.trust.ledger.has_declined_with_room_since(oldest.as_of))
         {
             return Ok(Err(Staleness::NoRoom { subtree: None }));
         }
         let view = self.trust.view();
-        for full in self.ledger.without_room(view)?.iter().filter(|_| support.is_ok()) {
+        for full in self.trust.ledger.without_room(view)?.iter().filter(|_| support.is_ok()) {
             if subject.map_or(Ok(true), |it| it.overlaps(view, full))? {
                 return Ok(Err(Staleness::NoRoom { subtree: full.last().copied() }));
             }
@@ -117,7 +117,7 @@ impl AnswerContext<'_> {
             Subject::Below(tops) => Ok(tops.iter().any(|top| full.holds(top))),
         };
         if self.holds_only_part()
-            && let Some(full) = self.ledger.find_called_full(view, holds_signer)?
+            && let Some(full) = self.trust.find_called_full(holds_signer)?
         {
             return Ok(Err(no_room(&full)));
         }

@@ -29,10 +29,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::fact::{Date, Key};
-use crate::ingest::Ledger;
-use crate::revocations::{Ahead, UnstoredRevocations};
+use crate::ingest::LedgerView;
 use crate::store::{StoreError, Subtree};
-use crate::trust::Trust;
 pub use agreement::{Agreement, CoveredHeads};
 pub(crate) use agreements::Agreements;
 pub use answers::Answer;
@@ -42,9 +40,9 @@ pub use hearsay::{Hearsay, Past};
 pub use staleness::Staleness;
 pub(crate) use uncompared::Uncompared;
 
-/// What answers are worked out from: the verdicts at one moment, and the agreements that the device had then.
+/// What answers are worked out from: the verdicts at one moment, and what the device lacked and had agreed on then.
 pub(crate) struct AnswerContext<'a> {
-    pub trust: Trust<'a>,
+    pub trust: LedgerView<'a>,
     /// Newest first.
     pub agreements: Arc<Vec<Arc<Agreement>>>,
     /// The meetings whose agreements a refusal has ended.
@@ -68,10 +66,6 @@ pub(crate) struct AnswerContext<'a> {
     pub has_lost_past: bool,
     /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
     pub is_only_briefed: bool,
-    /// The keys whose revocations are unstored, and those whose revocations are `ahead` of their commit.
-    pub declined: UnstoredRevocations,
-    pub ahead: Ahead,
-    pub ledger: &'a Ledger,
 }
 
 /// The index of the oldest agreement that an answer rests on, or why the agreements do not suffice.

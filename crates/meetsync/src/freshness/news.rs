@@ -70,11 +70,11 @@ impl AnswerContext<'_> {
             return Ok(None);
         }
         // The revocations that found no room have no markers.
-        let mut unsure = self.ledger.unvouched_subtrees(view)?.to_vec();
+        let mut unsure = self.trust.unvouched_subtrees()?.to_vec();
         let Some(suspects) = self.suspects_to_list(signer)? else { return Ok(None) };
         unsure.extend(suspects);
         while let Some(awaited) =
-            self.ledger.awaited(view, |fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
+            self.trust.awaited(|fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
         {
             unsure.push(awaited.chain);
         }
@@ -83,12 +83,12 @@ impl AnswerContext<'_> {
         }
         // The key of an unattached revocation may have a live enrollment below `signer` that only other devices hold.
         let room = view.caps().bulletin_keys;
-        let unattached = self.ledger.unattached_to_carry(UNATTACHED_BYTES)?;
+        let unattached = self.trust.ledger.unattached_to_carry(UNATTACHED_BYTES)?;
         let keys =
             Vec::from_iter(unattached.iter().filter_map(Fact::revoked_key).take(room / UNATTACHED_SHARE));
         let further = self.unattached_of_live_admins(signer)?;
         // A key that has been enrolled meanwhile is among the markers of a later view.
-        let view = self.ledger.store().view()?;
+        let view = self.trust.ledger.store().view()?;
         if !view.has_all_markers() {
             return Ok(None);
         }
@@ -108,7 +108,7 @@ impl AnswerContext<'_> {
     /// enrolled, and only until she is revoked.
     fn unattached_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
         let mut placed = Vec::new();
-        for (author, keys) in self.ledger.unattached_by_signer()? {
+        for (author, keys) in self.trust.ledger.unattached_by_signer()? {
             let grants = self.trust.live_grants(&author)?;
             let mut chains = grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree);
             if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain))

@@ -10,7 +10,7 @@ use super::Agreement;
 use super::gaps::Subject;
 use super::heads::RestsOn;
 use super::{AnswerContext, CalledRevoked, NoAnswer, Staleness, Support};
-use crate::fact::{Key, Role, Scope};
+use crate::fact::{Fact, Key, Role, Scope};
 use crate::ingest::Awaited;
 use crate::store::Subtree;
 use crate::store::address::{self, Span, Spans, Tier};
@@ -47,7 +47,7 @@ impl AnswerContext<'_> {
     }
 
     pub(super) fn support_for_grant(&self, grant: &Grant) -> Result<Support, NoAnswer> {
-        if let Some(key) = self.declined.first_on(&grant.subtree()) {
+        if let Some(key) = self.trust.first_lacked_on(&grant.subtree()) {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
         let scope = self.scope_to_be_kept(grant)?;
@@ -232,7 +232,7 @@ impl AnswerContext<'_> {
             return Ok(Err(Staleness::NotKept));
         }
         // The spans of its team's subkeys also hold every roster below its sponsor.
-        if let Some(own) = self.ledger.options.own_key.filter(|_| self.is_only_briefed)
+        if let Some(own) = self.trust.ledger.options.own_key.filter(|_| self.is_only_briefed)
             && !self.trust.own_teams(&own)?.iter().any(|grant| grant.scope == *team)
         {
             return Ok(Err(Staleness::NotCaughtUp));
@@ -268,7 +268,7 @@ impl AnswerContext<'_> {
         let view = self.trust.view();
         // A root's revocation is awaited in the whole tree, which has no signer of its own.
         let signer = |fact: Awaited| *fact.chain.last().unwrap_or(&view.roots()[0]);
-        Ok(self.ledger.awaited(view, matters)?.map(|fact| Staleness::FactAwaited { signer: signer(fact) }))
+        Ok(self.trust.awaited(matters)?.map(|fact| Staleness::FactAwaited { signer: signer(fact) }))
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {
@@ -328,23 +328,23 @@ impl AnswerContext<'_> {
 
     /// A key that could sign for `team`, or one above it, whose revocation the disk has declined.
     fn declined_admin(&self, team: &Scope) -> Result<Option<Key>, NoAnswer> {
-        if self.declined.is_empty() {
+        if !self.trust.lacks_any_revocation() {
             return Ok(None);
         }
         let view = self.trust.view();
         // Only a thief gives a team more admins than this, and it can silence that team anyway.
         let Some(mut admins) = self.trust.admins_of(team, view.caps().team_admins)? else {
             return Ok(self
-                .ledger
-                .unvouched_subtrees(view)?
+                .trust
+                .unvouched_subtrees()?
                 .first()
                 .and_then(|it| it.last().or(view.roots().first()))
                 .copied()
-                .or(self.ahead.keys().next()));
+                .or(self.trust.ahead().find_map(Fact::revoked_key)));
         };
         admins.extend(view.roots().iter().map(|root| Subtree::from_iter([*root])));
         for admin in admins {
-            if let Some(key) = self.declined.first_on(&admin)
+            if let Some(key) = self.trust.first_lacked_on(&admin)
                 && self.trust.is_live(&admin)?
             {
                 return Ok(Some(key));
@@ -432,7 +432,7 @@ impl AnswerContext<'_> {
     ) -> crate::store::Result<Option<Staleness>> {
         for agreement in self.agreements.iter().filter(|agreement| self.is_recent(agreement)) {
             if would_do(agreement) && !self.is_valid(agreement)? {
-                return Ok(match self.declined.first_on(&agreement.witness) {
+                return Ok(match self.trust.first_lacked_on(&agreement.witness) {
                     Some(key) => Some(Staleness::RevocationDeclined { key }),
                     None => agreement.witness.last().map(|key| Staleness::WitnessUntrusted { witness: *key }),
                 });
@@ -455,6 +455,6 @@ impl AnswerContext<'_> {
     pub fn stands(&self, agreement: &Agreement) -> crate::store::Result<bool> {
         Ok(agreement.generation == self.trust.view().generation()
             && self.trust.is_witness(&agreement.witness)?
-            && self.declined.first_on(&agreement.witness).is_none())
+            && !self.trust.lacks_revocation_on(&agreement.witness))
     }
 }

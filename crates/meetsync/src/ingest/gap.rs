@@ -20,10 +20,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::awaited::{ANY_ROSTER, RETRY_AFTER, SAVES_PER_PERIOD, least_time_since};
-use super::{LackedRoster, Ledger};
+use super::{LackedRoster, Ledger, LedgerView};
 use crate::fact::{FactId, Key, NetworkId, Scope};
 use crate::platform::{Clock, Disk};
-use crate::store::{Result, StoreError, Subtree, View, files, write_note};
+use crate::store::{Result, StoreError, Subtree, files, write_note};
 use crate::trust::Trust;
 
 const FILE: &str = "gap";
@@ -283,23 +283,30 @@ impl Waits {
     }
 }
 
-impl Ledger {
-    /// To be called before `peer` is told that the disk is full.
-    pub(crate) fn note_holding_back(&self, peer: &Subtree) {
-        self.gap.open(peer.last().map_or(Cause::Unnamed, |key| Cause::HeldBackBy(*key)));
-    }
-
+impl LedgerView<'_> {
     /// The cause that stops its answers about teams, if any does. One that no meeting ends comes first.
     pub(crate) fn gap_cause(&self) -> Option<Cause> {
-        let own = self.gap.causes().into_iter().filter(|cause| *cause != Cause::Inherited);
+        let own = self.gap.iter().copied().filter(|cause| *cause != Cause::Inherited);
         own.min_by_key(|cause| matches!(cause, Cause::HeldBackBy(_)))
     }
 
     /// The entry by which its peers hear of the gap.
     pub(super) fn gap_as_lacked(&self) -> Option<LackedRoster> {
-        let causes = self.gap.causes();
+        let causes = &self.gap;
         let key = if causes.contains(&Cause::Unnamed) { LOST } else { NOT_RECEIVED };
         (!causes.is_empty()).then(|| (Subtree::from_iter([key]), Scope::ALL, ANY_ROSTER.0, ANY_ROSTER.1))
+    }
+
+    /// Whether a device that caught up from this view would lack a roster that this one knows to be missing.
+    pub fn knows_of_missing_rosters(&self) -> Result<bool> {
+        is_warning(self, &self.lacked_rosters(usize::MAX))
+    }
+}
+
+impl Ledger {
+    /// To be called before `peer` is told that the disk is full.
+    pub(crate) fn note_holding_back(&self, peer: &Subtree) {
+        self.gap.open(peer.last().map_or(Cause::Unnamed, |key| Cause::HeldBackBy(*key)));
     }
 
     /// A meeting that began at `as_of` has brought all that `peer` holds and both keep. The peer has `lacked` these.
@@ -338,11 +345,6 @@ impl Ledger {
             }
         }
         Ok(())
-    }
-
-    /// Whether a device that caught up from `view` would lack something that this one knows to be missing.
-    pub fn knows_of_missing_rosters(&self, view: &View) -> Result<bool> {
-        is_warning(&self.trust_at(view.clone()), &self.lacked_rosters(view, usize::MAX))
     }
 
     /// The disk has declined nothing of a batch. `hash` gives what [`Cause::Import`] would call it.

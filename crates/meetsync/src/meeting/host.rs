@@ -8,7 +8,7 @@ use super::{Brought, CutSearches, Failure, LastPeer, Result, SurveyPlaces};
 use crate::Caps;
 use crate::fact::Fact;
 use crate::freshness::Agreements;
-use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, UnattachedOffer};
+use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, LedgerView, UnattachedOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
 
 /// What the device provides to a meeting for the length of one call.
@@ -87,6 +87,11 @@ impl Host<'_> {
             return Err(StoreError::Rewritten);
         }
         Ok(view)
+    }
+
+    /// The [view](Self::view), and what it lacks.
+    pub(super) fn read(&self) -> store::Result<LedgerView<'_>> {
+        self.ledger.read_with(|| Ok(self.ledger.trust_at(self.view()?)))
     }
 
     /// Whether this device is new and has never been briefed, and `peer` is a key above it.

@@ -4,10 +4,10 @@
 use itertools::Itertools;
 
 use super::wal::{WalHost, has_only_unattached};
-use super::{Ahead, Circumstances, FolderStamps, UnstoredRevocations, WalRecord};
+use super::{Circumstances, FolderStamps, Name, WalRecord};
 use crate::fact::{Fact, Key, Verified, VerifyError};
 use crate::ingest::Ledger;
-use crate::store::{Result, Store, SubtreeSet, View};
+use crate::store::{Result, Store, View};
 
 impl WalHost for Ledger {
     fn store(&self) -> &Store {
@@ -69,21 +69,15 @@ impl Ledger {
         self.wal.has_unstored(self.store())
     }
 
-    pub(crate) fn unstored_revocations(&self) -> UnstoredRevocations {
-        self.wal.unstored_revocations()
-    }
-
-    pub(crate) fn ahead(&self) -> Ahead {
-        self.wal.ahead()
+    /// Whether the WAL has noted an unstored revocation of the key with this name. It needs no store, and says nothing
+    /// about the key's standing.
+    pub(crate) fn has_kept_name(&self, name: &Name) -> bool {
+        self.wal.has_unstored_revocation(name)
     }
 
     /// The caller must not hold the commit lock.
     pub(crate) fn settle_ahead(&self) -> Result<()> {
         self.wal.settle_ahead(self)
-    }
-
-    pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
-        self.wal.unvouched_subtrees(view)
     }
 
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
@@ -94,16 +88,10 @@ impl Ledger {
         self.wal.unapplied_revocations(most)
     }
 
-    /// If revocations have been lost without their keys' names, the key that the refusal is to name. The device then
-    /// gives no answer, and is no witness.
-    pub(crate) fn alarm(&self) -> Option<Key> {
-        self.wal.is_alarm().then(|| self.charter.author())
-    }
-
     pub(crate) fn check_alarm(&self) -> Result<()> {
         let why =
             "it has lost revocations, and only swaps those until they are declared to be handed in again";
-        self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
+        if self.wal.is_alarm() { Err(std::io::Error::other(why).into()) } else { Ok(()) }
     }
 
     /// Writes the log and the second copy at once, for a commit that one of the WAL's files lacks. Returns whether both

@@ -30,4 +30,4 @@ pub use stamps::{FolderStamps, IndependentWitness};
 pub(crate) use taking_over::Migration;
 pub use wal::Unpack;
 pub use wal::file::{Carrier, Label, Loss, NAMES, Name, Origin, REVOCATIONS, Reading, WalFile, WalRecord};
-pub(crate) use wal::{Ahead, RevocationWal, STRANGER, Stake, UnstoredRevocations};
+pub(crate) use wal::{LackedRevocations, RevocationWal, STRANGER, Stake};

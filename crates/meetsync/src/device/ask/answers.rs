@@ -77,7 +77,7 @@ impl Device {
     ) -> Result<(Trust<'_>, Result<Answer<bool>, Staleness>), Error> {
         let mut asked = None;
         let answer = self.ask(Some(key), team, |context| {
-            asked = Some(context.trust.clone());
+            asked = Some(context.trust.trust().clone());
             Ok(context.verdict(key, team)?)
         });
         let trust = asked.map_or_else(|| self.trust(), Ok)?;
@@ -96,7 +96,7 @@ impl Device {
             context => context?,
         };
         let why = context.staleness_below(key)?;
-        Ok((context.trust, why))
+        Ok((context.trust.trust().clone(), why))
     }
 
     /// Asks an app's question about `key` or `team`. The question waits for the commit of a revocation that is already

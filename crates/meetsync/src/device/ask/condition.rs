@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::device::{Device, Error};
 use crate::fact::{Fact, Role};
 use crate::freshness::{Agreements, Condition, Staleness};
+use crate::ingest::LedgerView;
 use crate::trust::{Grant, Standing, Trust};
 
 impl Device {
@@ -12,13 +13,13 @@ impl Device {
     pub(crate) fn freshness(&self) -> Result<Result<Duration, Staleness>, Error> {
         self.check_process()?;
         let agreements = self.0.agreements.lock().clone();
-        self.fresh_for(&agreements, &self.trust()?)
+        self.fresh_for(&agreements, &self.read()?)
     }
 
     pub(super) fn fresh_for(
         &self,
         agreements: &Agreements,
-        trust: &Trust,
+        trust: &LedgerView,
     ) -> Result<Result<Duration, Staleness>, Error> {
         let is_excluded = self.is_excluded(trust).and_then(|seems_so| {
             let is_only_remembered =
@@ -28,7 +29,7 @@ impl Device {
         let condition = Condition {
             is_excluded: matches!(is_excluded, Ok(true)),
             has_members_secret: self.members_secret().is_some(),
-            alarm: self.0.ledger.alarm(),
+            alarm: trust.alarm(),
             is_caught_up: self.store().is_caught_up() || self.answers_early(agreements, trust)?,
             age: agreements.age(trust.view().generation(), self.0.platform.clock.uptime()),
             period: self.0.settings.stale_after,
@@ -39,7 +40,7 @@ impl Device {
         }
     }
 
-    pub(in crate::device) fn is_excluded(&self, trust: &Trust) -> Result<bool, Error> {
+    pub(in crate::device) fn is_excluded(&self, trust: &LedgerView) -> Result<bool, Error> {
         Ok(match trust.standing(&self.key())? {
             Standing::Trusted => self.has_lost_membership(trust)?,
             Standing::Revoked | Standing::CutOff => true,
@@ -60,11 +61,12 @@ impl Device {
         Ok(has_lost_past && trust.standing(&self.key())? == Standing::CutOff)
     }
 
-    /// Whether peers refuse this device although its store trusts its key: the disk has declined the revocations
+    /// Whether peers refuse this device although its store trusts its key: the store lacks the revocations
     /// that cut it off, or it is left only with an enrollment as a subkey.
-    fn has_lost_membership(&self, trust: &Trust) -> Result<bool, Error> {
-        let (key, declined) = (self.key(), self.0.ledger.unstored_revocations());
-        let is_lost = |grant: &Grant| grant.role == Role::Subkey || declined.is_on(&grant.subtree());
+    fn has_lost_membership(&self, trust: &LedgerView) -> Result<bool, Error> {
+        let key = self.key();
+        let is_lost =
+            |grant: &Grant| grant.role == Role::Subkey || trust.lacks_revocation_on(&grant.subtree());
         Ok(match trust.member_grant(&key)? {
             Some(grant) => is_lost(&grant) && trust.live_grants(&key)?.iter().all(is_lost),
             None => trust.all_grants(&key)?.next().transpose()?.is_some_and(|best| best.role != Role::Subkey),

@@ -4,7 +4,8 @@
 use crate::device::{Device, Error};
 use crate::fact::Scope;
 use crate::freshness::{Agreements, AnswerContext, Staleness};
-use crate::revocations::{Ahead, IndependentWitness, UnstoredRevocations};
+use crate::ingest::LedgerView;
+use crate::revocations::IndependentWitness;
 use crate::store::Subtree;
 use crate::trust::Trust;
 
@@ -15,9 +16,7 @@ pub(super) struct Settled<'d> {
     agreements: Agreements,
     was_caught_up: bool,
     unconfirmed_keys: Subtree,
-    declined: UnstoredRevocations,
-    ahead: Ahead,
-    trust: Trust<'d>,
+    trust: LedgerView<'d>,
 }
 
 impl Device {
@@ -32,24 +31,33 @@ impl Device {
         let agreements = self.0.agreements.lock().clone();
         // Both at once: a store that has not caught up has no unconfirmed keys yet, and may get some at any moment.
         let (was_caught_up, unconfirmed_keys) = self.store().catching_up();
-        let ahead = ledger.ahead();
-        // The same goes for the unstored revocations, of which a device that is not well yet may get more.
-        ledger.wal.try_to_get_well(ledger, &self.store().view()?);
-        let (was_well, declined) =
-            (ledger.check_wal(&self.store().view()?), ledger.unstored_revocations().with(ahead.keys()));
-        let trust = self.settled_trust()?;
-        was_well?;
+        let trust = self.read_with(|| self.settled_trust())?;
         let unconfirmed_keys = unconfirmed_keys.unwrap_or_default();
-        Ok(Settled {
-            device: self,
-            independent_witness,
-            agreements,
-            was_caught_up,
-            unconfirmed_keys,
-            declined,
-            ahead,
-            trust,
-        })
+        Ok(Settled { device: self, independent_witness, agreements, was_caught_up, unconfirmed_keys, trust })
+    }
+
+    /// The verdicts as they stand, and what they lack. It first waits for the revocations that are ahead of their commit.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn read(&self) -> Result<LedgerView<'_>, Error> {
+        self.check_process()?;
+        self.0.ledger.settle_ahead()?;
+        self.read_with(|| self.stored_trust())
+    }
+
+    /// Fails unless the device is well, since only then is each revocation in the store or known to be lacked.
+    pub(in crate::device) fn read_with<'d>(
+        &'d self,
+        take: impl Fn() -> Result<Trust<'d>, Error>,
+    ) -> Result<LedgerView<'d>, Error> {
+        let ledger = &self.0.ledger;
+        loop {
+            // Getting well can add to the unstored revocations, so a reading from before that does not count.
+            let times_well = ledger.wal.times_well();
+            let reading = ledger.read_with(&take)?;
+            if ledger.wal.times_well() == times_well {
+                return Ok(reading);
+            }
+        }
     }
 
     /// The verdicts, once the pending facts and the undecodable records that are due have been taken in.
@@ -67,7 +75,7 @@ impl Device {
 
 impl<'d> Settled<'d> {
     pub fn is_any_ahead(&self) -> bool {
-        !self.ahead.is_empty()
+        self.trust.is_any_ahead()
     }
 
     pub fn has_team_agreements(&self) -> bool {
@@ -99,9 +107,6 @@ impl<'d> Settled<'d> {
             suspects: Vec::new(),
             is_only_briefed: !self.was_caught_up,
             has_lost_past: matches!(self.independent_witness, IndependentWitness::AwaitedOnSnapshot(_)),
-            declined: self.declined.clone(),
-            ahead: self.ahead.clone(),
-            ledger: &device.0.ledger,
         };
         if self.independent_witness != IndependentWitness::Had {
             context.suspects = context.find_suspects(&device.above_suspicion(trust)?)?;

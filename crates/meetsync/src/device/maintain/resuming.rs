@@ -109,7 +109,7 @@ impl Device {
 
     /// `None` while the device waits for an independent witness, which it tracks by all its agreements.
     fn stamp(&self, stamps: &[Vec<u8>; 2], boot: Vec<u8>) -> Result<Option<Stamp>, Error> {
-        let (ledger, trust) = (&self.0.ledger, self.trust()?);
+        let (ledger, trust) = (&self.0.ledger, self.read()?);
         if !(ledger.stamps().is_vouched_for() && self.store().is_confirmed()) {
             return Ok(None);
         }
@@ -119,7 +119,7 @@ impl Device {
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
         let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
         let uncompared_peers = self.0.agreements.lock().uncompared.peers.clone();
-        let lacking = (ledger.unstored_revocations().to_bytes(), ledger.all_awaited(), uncompared_peers);
+        let lacking = (trust.lacked_keys_hash(), trust.all_awaited(), uncompared_peers);
         let all = packed(&(self.key(), boot, stamps, facts, lacking));
         Ok(Some(blake3::derive_key(
             concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),

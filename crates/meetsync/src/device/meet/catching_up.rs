@@ -32,7 +32,7 @@ impl Device {
             view.revoked_keys(0..view.end(), usize::MAX).map(|keys| view.len() <= (chain + keys.len()) as u64)
         };
         // Under the alarm it is no witness anyway, until the loss is declared to be handed in again.
-        let has_loss = self.store().has_unmended_loss() && self.0.ledger.alarm().is_none();
+        let has_loss = self.store().has_unmended_loss() && !self.0.ledger.wal.is_alarm();
         let is_unseen = self.store().is_made_with(&self.key()) || self.store().has_unseen_scopes();
         if !self.store().is_caught_up() && (is_unseen || has_loss || is_empty()?) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
@@ -60,7 +60,7 @@ impl Device {
         self.check_process()?;
         // Those refusals have asked the operator for revocations, and not for rosters.
         let has_ended_waits = self.0.ledger.end_lasting_waits();
-        if self.0.ledger.alarm().is_none() && !has_ended_waits {
+        if !self.0.ledger.wal.is_alarm() && !has_ended_waits {
             self.0.ledger.close_gap();
         }
         self.0.ledger.wal.clear_alarm()?;

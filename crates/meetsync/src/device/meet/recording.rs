@@ -16,12 +16,12 @@ impl Device {
     /// admits the device. A key above the device needs no proof, since it could as well have revoked it.
     pub(in crate::device) fn note_refusal(&self, own: &OwnChains) {
         let ends_up_to = || -> Result<Option<Duration>, Error> {
-            let (trust, declined) = (self.trust()?, self.0.ledger.unstored_revocations());
-            if self.is_excluded(&trust)? || self.0.ledger.alarm().is_some() {
+            let trust = self.read()?;
+            if self.is_excluded(&trust)? || trust.alarm().is_some() {
                 return Ok(Some(Duration::MAX));
             }
             for chain in &own.chains {
-                if !trust.is_live(chain)? || declined.is_on(chain) {
+                if trust.may_be_revoked(chain)? {
                     // Otherwise links that were opened before the revocation could end each later agreement too.
                     return Ok(Some(own.as_of));
                 }
@@ -88,9 +88,9 @@ impl Device {
     pub(crate) fn record(&self, mut agreement: Agreement) -> Result<bool, Error> {
         self.check_process()?;
         self.0.ledger.wal.unpack_again(&self.0.ledger)?;
-        let trust = self.trust()?;
+        let trust = self.read()?;
         let has_ended = self.0.agreements.lock().ended.contains(&agreement.meeting);
-        if has_ended || self.0.ledger.unstored_revocations().is_on(&agreement.witness) {
+        if has_ended || trust.lacks_revocation_on(&agreement.witness) {
             return Ok(false);
         }
         let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();

@@ -4,7 +4,7 @@
 use crate::device::Error;
 use crate::fact::signature::Claim;
 use crate::fact::{Key, NetworkId, Purpose, Signature, Signer};
-use crate::ingest::Ledger;
+use crate::ingest::LedgerView;
 use crate::meeting::Hearsay;
 use crate::platform::Disk;
 use crate::store::sums::{Digest, Sum};
@@ -56,13 +56,8 @@ impl Attestation {
     }
 
     /// Whether it is for a bundle with these contents, and its signer is trusted.
-    pub fn holds_for_bundle(
-        &self,
-        contents: &[u8; 32],
-        ledger: &Ledger,
-        trust: &Trust,
-    ) -> store::Result<bool> {
-        self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), ledger, trust)
+    pub fn holds_for_bundle(&self, contents: &[u8; 32], trust: &LedgerView) -> store::Result<bool> {
+        self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), trust)
     }
 
     /// The keys whose thief could be the source of all that it vouches for: those that are repeated, and the signer's chain.
@@ -89,23 +84,15 @@ impl Attestation {
     }
 
     /// Whether it is for exactly the accepted facts and revoked keys of `facts`, and its signer is trusted.
-    pub(in crate::device) fn holds_for(
-        &self,
-        facts: &View,
-        ledger: &Ledger,
-        trust: &Trust,
-    ) -> store::Result<bool> {
-        self.is_signed_by_member(snapshot_message(facts)?, ledger, trust)
+    pub(in crate::device) fn holds_for(&self, facts: &View, trust: &LedgerView) -> store::Result<bool> {
+        self.is_signed_by_member(snapshot_message(facts)?, trust)
     }
 
     /// Whether a trusted root, admin or device has signed `message`, and the disk has declined no revocation on its chain.
-    fn is_signed_by_member(&self, message: Vec<u8>, ledger: &Ledger, trust: &Trust) -> store::Result<bool> {
+    fn is_signed_by_member(&self, message: Vec<u8>, trust: &LedgerView) -> store::Result<bool> {
         let claim =
             Claim { key: self.signer, message: with_keys(message, &self.repeats), signature: self.signature };
-        let Some(grant) = trust.member_grant(&self.signer)? else { return Ok(false) };
-        Ok(claim.holds()
-            && !ledger.unstored_revocations().is_on(&grant.subtree())
-            && ledger.alarm().is_none())
+        Ok(claim.holds() && trust.is_sound_member(&self.signer)?)
     }
 }
 

@@ -75,11 +75,9 @@ impl Device {
     /// Those of `keys` that may not become guardians. That includes a key whose device has moved to a new key, since a
     /// move erases the old secret.
     pub(in crate::device) fn fallen_guardians(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
-        let mut fallen = self.given_up(keys)?;
+        let (mut fallen, trust) = (self.given_up(keys)?, self.read()?);
         for key in keys {
-            if self.0.ledger.unstored_revocations().is_on(&[*key])
-                || self.trust()?.standing(key)?.check_may_guard(*key).is_err()
-            {
+            if trust.lacks_revocation_on(&[*key]) || trust.standing(key)?.check_may_guard(*key).is_err() {
                 fallen.insert(*key);
             }
         }

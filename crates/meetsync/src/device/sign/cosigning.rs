@@ -32,22 +32,9 @@ impl Device {
     /// a stranger here. A guardian of the key that is to be revoked may be a stranger, until any key has been revoked.
     /// A revocation that the disk has declined counts too.
     pub fn untrusted_asker(&self, plan: &RevocationPlan) -> Result<Option<Standing>, Error> {
-        let trust = self.trust()?;
-        let unstored_revocations = self.0.ledger.unstored_revocations();
-        match trust.standing(&plan.author)? {
-            Standing::Trusted | Standing::Unknown if unstored_revocations.is_on(&[plan.author]) => {
-                Ok(Some(Standing::Revoked))
-            }
-            Standing::Trusted
-                if !unstored_revocations.is_empty()
-                    && trust
-                        .live_grants(&plan.author)?
-                        .iter()
-                        .all(|grant| unstored_revocations.is_on(&grant.subtree())) =>
-            {
-                Ok(Some(Standing::CutOff))
-            }
-            Standing::Trusted => Ok(self.0.ledger.alarm().map(|_| Standing::Unknown)),
+        let trust = self.read()?;
+        match trust.expected_standing(&plan.author)? {
+            Standing::Trusted => Ok(trust.alarm().map(|_| Standing::Unknown)),
             // A revoked guardian's thief could otherwise ask with a fresh key, and cosign for that itself.
             Standing::Unknown => {
                 // A key that is cut off is unknown after a compaction, and wherever the revocation came first.

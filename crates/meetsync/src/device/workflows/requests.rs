@@ -95,8 +95,7 @@ impl Device {
             let (old, inherits, since) = last_known_as(&trust, whole)?;
             let mut revoked = None;
             for key in since.into_iter().rev() {
-                // In this order, so that a revocation which is stored meanwhile is found in either.
-                if self.0.ledger.unstored_revocations().is_on(&[key]) || self.trust()?.is_revoked(&key)? {
+                if self.read()?.may_be_revoked(&[key])? {
                     revoked = Some(key);
                 }
             }

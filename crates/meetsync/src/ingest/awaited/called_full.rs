@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{Awaited, Class, Kind, Ledger, List, SAVES_PER_PERIOD, least_time_since};
+use super::{Awaited, Class, Kind, Ledger, LedgerView, List, SAVES_PER_PERIOD, least_time_since};
 use crate::fact::FactId;
-use crate::store::{Result, Subtree, View, busiest_subtree};
+use crate::store::{Result, Subtree, busiest_subtree};
 
 impl Awaited {
     /// An entry for such a report. The entry's id is not that of any fact.
@@ -61,16 +61,16 @@ impl Ledger {
             list.limit_called_full(self.store().caps().awaited_facts);
         });
     }
+}
 
+impl LedgerView<'_> {
     /// The first live subtree that has been called full and passes `test`.
     pub(crate) fn find_called_full(
         &self,
-        view: &View,
         test: impl Fn(&Subtree) -> Result<bool>,
     ) -> Result<Option<Subtree>> {
-        let list = self.awaited.list.lock().clone();
-        for word in list.facts.iter().filter(|fact| fact.class() == Class::CalledFull) {
-            if test(&word.chain)? && self.is_missing(view, word)? {
+        for word in self.awaited.0.facts.iter().filter(|fact| fact.class() == Class::CalledFull) {
+            if test(&word.chain)? && self.ledger.is_missing(self.view(), word)? {
                 return Ok(Some(word.chain.clone()));
             }
         }

@@ -178,11 +178,11 @@ impl RevokedIn {
 /// The keys to ask for among those `named` in full subtrees. A wait ends by time, but a quiet revocation stays.
 /// Those that are awaited already may have found no room before, so only a few of them are tried again.
 fn keys_to_fetch(host: &Host, named: &[(Subtree, List<ShortId>)]) -> Result<Vec<ShortId>> {
-    let (view, mut keys, mut doubtful) = (host.view()?, Vec::new(), Vec::new());
+    let (trust, mut keys, mut doubtful) = (host.read()?, Vec::new(), Vec::new());
     for (subtree, List(names)) in named {
         for name in names {
-            if view.revoking_any(name)?.next().is_none() {
-                let earlier = host.ledger.awaited(&view, |it| Ok(it.is_revocation_of(subtree, name)))?;
+            if trust.view().revoking_any(name)?.next().is_none() {
+                let earlier = trust.awaited(|it| Ok(it.is_revocation_of(subtree, name)))?;
                 if earlier.is_some() { &mut doubtful } else { &mut keys }.push(*name);
             }
         }

@@ -25,9 +25,9 @@ use crate::meeting::message::Message;
 use crate::meeting::transfer::group;
 use crate::meeting::{Failure, Host, Result};
 
-use crate::ingest::{Delivery, Obstacle, Refusal};
+use crate::ingest::{Delivery, LedgerView, Obstacle, Refusal};
 use crate::store::Subtree;
-use crate::trust::{Grant, Trust};
+use crate::trust::Grant;
 
 /// A listener that has admitted this device may send an empty account, a fingerprint, three questions twice, its full
 /// subtrees and a window of revocations before it is admitted in turn.
@@ -68,52 +68,51 @@ impl Admission {
 
     /// Refuses a peer whose `chains` are all cut off. If the peer were not told about one of them, it would go on
     /// answering.
-    pub fn refused_for(host: &Host, trust: &Trust, chains: &[Subtree]) -> Result<Self> {
+    pub fn refused_for(host: &Host, trust: &LedgerView, chains: &[Subtree]) -> Result<Self> {
         let proofs = chains.iter().map(|chain| proof_of_fall(host, trust, chain)).flatten_ok();
         let revocations = proofs.process_results(|all| all.unique_by(Fact::id).take(MAX_CHAINS).collect())?;
         let first = chains.first().map_or(&[][..], |chain| chain);
-        let reason = match trust.first_revoked(first)? {
-            Some(cut) if cut + 1 == first.len() => REVOKED,
-            Some(_) => CUT_OFF,
-            None if host.ledger.unstored_revocations().is_on(first) => DECLINED,
-            None => SAYS_SO,
-        };
+        let reason =
+            match trust.first_revoked(first)?.or(first.iter().position(|key| trust.is_ahead_on(&[*key]))) {
+                Some(cut) if cut + 1 == first.len() => REVOKED,
+                Some(_) => CUT_OFF,
+                None if trust.lacks_revocation_on(first) => DECLINED,
+                None => SAYS_SO,
+            };
         Ok(Self::Refused { revocations, listening: true, reason })
     }
 }
 
 /// Judges a peer by the facts held.
 pub fn by_store(host: &Host, peer: &Key) -> Result<Admission> {
-    let trust = host.ledger.trust()?;
+    let trust = host.ledger.read()?;
     if *peer == host.link_key.owner() {
         return Ok(Admission::nothing(
             false,
             "the peer has this device's own key; meet another device, and never run two with one key",
         ));
     }
-    if has_fallen(host, &trust, &[*peer])? {
+    if trust.may_be_revoked(&[*peer])? {
         return Admission::refused_for(host, &trust, &[Subtree::from_iter([*peer])]);
     }
     // One that is cut off here may have another sponsor, so it too is asked for its chain.
-    Ok(held_chain(host, &trust, peer)?.map_or(Admission::Unknown, Admission::Full))
+    Ok(held_chain(&trust, peer)?.map_or(Admission::Unknown, Admission::Full))
 }
 
 /// The chain by which the facts held admit `peer`.
-pub fn held_chain(host: &Host, trust: &Trust, peer: &Key) -> Result<Option<Subtree>> {
+pub fn held_chain(trust: &LedgerView, peer: &Key) -> Result<Option<Subtree>> {
     let chain = trust.member_grant(peer)?.map(|grant| grant.subtree());
-    Ok(chain.filter(|chain| !host.ledger.unstored_revocations().is_on(chain)))
+    Ok(chain.filter(|chain| !trust.lacks_revocation_on(chain)))
 }
 
-/// Whether a key on `chain` is revoked, whether or not the store has taken that revocation.
-pub fn has_fallen(host: &Host, trust: &Trust, chain: &[Key]) -> Result<bool> {
-    Ok(host.ledger.unstored_revocations().is_on(chain) || !trust.is_live(chain)?)
-}
-
-/// The highest revocation on `chain` in the store, or else one that the store could not take.
-fn proof_of_fall(host: &Host, trust: &Trust, chain: &[Key]) -> Result<Option<Fact>> {
+/// The highest revocation on `chain` in the store, or else one that the store has not taken.
+fn proof_of_fall(host: &Host, trust: &LedgerView, chain: &[Key]) -> Result<Option<Fact>> {
     Ok(match trust.first_revoked(chain)? {
         Some(cut) => trust.revocation(&chain[cut])?,
-        None => chain.iter().find_map(|key| host.ledger.unapplied_revocation(key)),
+        None => chain.iter().find_map(|key| {
+            let ahead = trust.ahead().find(|fact| fact.revoked_key() == Some(*key));
+            ahead.cloned().or_else(|| host.ledger.unapplied_revocation(key))
+        }),
     })
 }
 
@@ -121,17 +120,16 @@ fn proof_of_fall(host: &Host, trust: &Trust, chain: &[Key]) -> Result<Option<Fac
 pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     const STRANGER: &str =
         "the peer is not an admin or a device of this network; an admin must enroll it, and then meet it";
-    let trust = host.ledger.trust()?;
+    let trust = host.ledger.read()?;
     let shown = unbundle(shown).unwrap_or_default();
     let admits_to = |key: &Key| shown.iter().any(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
     let (mut best, mut seen, mut news) = (None, Vec::new(), Vec::new());
     for chain in chains_to(peer, &shown) {
         if let Some(grant) = trust.shown_grant(&chain).filter(|grant| grant.role != Role::Subkey) {
-            let is_live =
-                !has_fallen(host, &trust, &grant.subtree())? && !grant.subtree().iter().any(admits_to);
+            let is_live = !trust.may_be_revoked(&grant.subtree())? && !grant.subtree().iter().any(admits_to);
             seen.insert(0, grant.subtree());
             if news.len() < MAX_CHAINS {
-                news.extend(fall_shown(host, &trust, &chain, &shown)?);
+                news.extend(fall_shown(&trust, &chain, &shown)?);
             }
             best = Some((chain, grant.subtree(), is_live));
             if is_live {
@@ -152,8 +150,8 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     if !news.is_empty() {
         host.deliver(&news)?;
     }
-    let trust = host.ledger.trust()?;
-    if is_live && !has_fallen(host, &trust, &keys)? {
+    let trust = host.ledger.read()?;
+    if is_live && !trust.may_be_revoked(&keys)? {
         return Ok(Admission::Full(keys));
     }
     Admission::refused_for(host, &trust, &seen)
@@ -162,10 +160,10 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
 /// The highest revocation on `chain` among the facts `shown`, behind the enrollments down to its key, if that key is
 /// unknown here and has no revoked key above it. By itself the revocation would be dropped, and its key's thief let in.
 /// This gives a peer nothing: without the revocation, that part of its chain would have been taken as live.
-fn fall_shown(host: &Host, trust: &Trust, chain: &[Fact], shown: &[Fact]) -> Result<Option<Vec<Fact>>> {
+fn fall_shown(trust: &LedgerView, chain: &[Fact], shown: &[Fact]) -> Result<Option<Vec<Fact>>> {
     for (place, enrollment) in chain.iter().enumerate() {
         let Some(key) = enrollment.subject() else { break };
-        if has_fallen(host, trust, &[enrollment.author()])? || has_fallen(host, trust, &[key])? {
+        if trust.may_be_revoked(&[enrollment.author()])? || trust.may_be_revoked(&[key])? {
             break;
         }
         let revokes_it = |fact: &&Fact| fact.as_revocation().is_some_and(|revocation| revocation.key == key);
@@ -203,10 +201,10 @@ pub fn limit_waiting(waiting: &mut VecDeque<Message>, is_refused: bool) -> Resul
 }
 
 /// The enrollments as a member by which this device still expects a meeting.
-pub fn sound_grants(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
-    let (declined, mut sound) = (host.ledger.unstored_revocations(), Vec::new());
+pub fn sound_grants(host: &Host, trust: &LedgerView) -> Result<Vec<Grant>> {
+    let mut sound = Vec::new();
     for grant in trust.live_grants(&host.link_key.owner())? {
-        if grant.role != Role::Subkey && !declined.is_on(&grant.subtree()) {
+        if grant.role != Role::Subkey && !trust.lacks_revocation_on(&grant.subtree()) {
             sound.push(grant);
         }
     }
@@ -215,7 +213,7 @@ pub fn sound_grants(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
 
 /// The sound grants, or else its other grants as a member, even if they are cut off. A peer would not listen to a
 /// subkey's chain.
-fn grants_to_show(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
+fn grants_to_show(host: &Host, trust: &LedgerView) -> Result<Vec<Grant>> {
     let (owner, mut grants) = (host.link_key.owner(), sound_grants(host, trust)?);
     if grants.is_empty() {
         grants = trust.live_grants(&owner)?;
@@ -237,7 +235,7 @@ fn grants_to_show(host: &Host, trust: &Trust) -> Result<Vec<Grant>> {
 /// This device's best chains, with any revocations that it knows of the keys on them. It sends several,
 /// because the peer may know that one is cut off.
 pub fn own_chain(host: &Host) -> Result<Message> {
-    let trust = host.ledger.trust()?;
+    let trust = host.ledger.read()?;
     let owner = host.link_key.owner();
     let mut shown = Vec::new();
     for grant in grants_to_show(host, &trust)? {
@@ -331,7 +329,7 @@ pub fn final_revocations(host: &Host) -> Result<Vec<Message>> {
 /// the keys that it enrolled. Then the latest take turns with the recent ones of each subtree, which a thief's junk
 /// cannot push out.
 pub fn most_needed(host: &Host) -> Result<Vec<Fact>> {
-    let trust = host.ledger.trust()?;
+    let trust = host.ledger.read()?;
     let (view, owner) = (trust.view(), host.link_key.owner());
     let mut suspects = Vec::new();
     if let Some(revocation) = view.revocation(&owner)? {

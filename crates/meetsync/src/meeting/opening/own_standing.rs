@@ -77,7 +77,7 @@ impl OwnStanding {
     /// The chains that this device had when the peer first asked about them, or spoke against them.
     fn chains(&mut self, host: &Host) -> Result<OwnChains> {
         if self.chains.is_none() {
-            let grants = admission::sound_grants(host, &host.ledger.trust()?)?;
+            let grants = admission::sound_grants(host, &host.ledger.read()?)?;
             self.chains = Some(OwnChains {
                 chains: grants.iter().map(Grant::subtree).collect(),
                 as_of: host.now,

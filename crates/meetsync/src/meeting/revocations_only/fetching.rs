@@ -61,9 +61,8 @@ impl Fetching {
         }
         self.is_answered = true;
         host.ledger.keep_names_of_fetched(&revocations, carrier);
-        let unstored_revocations = host.ledger.unstored_revocations();
         let kept =
-            revocations.iter().filter(|fact| name(fact).is_some_and(|name| unstored_revocations.has(&name)));
+            revocations.iter().filter(|fact| name(fact).is_some_and(|name| host.ledger.has_kept_name(&name)));
         // The size of its name makes up for the framing.
         kept.map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum()
     }
@@ -95,9 +94,8 @@ impl Fetching {
     }
 
     fn lacking(&self, host: &Host) -> Result<Vec<ShortId>> {
-        let unstored_revocations = host.ledger.unstored_revocations();
         let mut lacking = HashSet::<ShortId>::from_iter(
-            self.named.iter().copied().filter(|it| !unstored_revocations.has(it)),
+            self.named.iter().copied().filter(|it| !host.ledger.has_kept_name(it)),
         );
         let copied =
             (0..host.ledger.second_copy_parts()).rev().map(|part| host.ledger.second_copy_part(part));

@@ -2,6 +2,7 @@
 
 use super::{AwaitingChain, State};
 use crate::fact::Key;
+use crate::ingest::LedgerView;
 use crate::meeting::common::Common;
 use crate::meeting::exchange::Exchange;
 use crate::meeting::limits::SLOW_OPENING;
@@ -11,7 +12,6 @@ use crate::meeting::opening::channel::Offer;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::{Failure, Fault, Host, Meeting, Outcome, Result};
 use crate::store::{Position, StoreError, Subtree};
-use crate::trust::Trust;
 
 pub struct Exchanging {
     pub exchange: Box<Exchange>,
@@ -26,7 +26,7 @@ impl Exchanging {
 
     /// The peer has been admitted by its `chain` for the first time.
     pub fn begin(common: &Common, host: &Host, chain: Subtree) -> Result<Self> {
-        let mut parameters = Parameters::new(host, common.side, chain, common.channel.salt());
+        let mut parameters = Parameters::new(host, common.side, chain, common.channel.salt())?;
         parameters.link_up_at = common.timeouts.started();
         parameters.is_slow = host.now.saturating_sub(parameters.link_up_at) >= SLOW_OPENING;
         parameters.is_peer_partial = common.channel.is_peer_partial();
@@ -84,9 +84,9 @@ impl Meeting {
 
     /// Whether the peer has lost its `chain` since the last call.
     pub(crate) fn has_lost(&self, host: &Host, chain: &Subtree) -> Result<bool> {
-        let trust = host.ledger.trust()?;
+        let trust = host.ledger.read()?;
         let checked_at = if let State::Exchanging(it) = &self.state { it.peer_checked_at } else { None };
-        is_broken(host, &trust, chain, checked_at != Some(trust.view().end()))
+        is_broken(&trust, chain, checked_at != Some(trust.view().end()))
     }
 
     /// Checks that the peer is still trusted. Its revocation can arrive at any moment, in this meeting or
@@ -98,15 +98,16 @@ impl Meeting {
         let State::Exchanging(Exchanging { exchange, peer_checked_at }) = &mut self.state else {
             return Ok(());
         };
-        if host.ledger.ahead().is_on(exchange.peer()) {
+        let (mut trust, chain) = (host.ledger.read()?, exchange.peer().clone());
+        if trust.is_ahead_on(&chain) {
             host.ledger.settle_ahead()?;
+            trust = host.ledger.read()?;
         }
-        let (trust, chain) = (host.ledger.trust()?, exchange.peer().clone());
         let has_news = peer_checked_at.replace(trust.view().end()) != Some(trust.view().end());
-        if is_broken(host, &trust, &chain, has_news)?
+        if is_broken(&trust, &chain, has_news)?
             && let Some(&peer) = chain.last()
         {
-            if let Some(another) = admission::held_chain(host, &trust, &peer)? {
+            if let Some(another) = admission::held_chain(&trust, &peer)? {
                 exchange.readmit(another);
                 return Ok(());
             }
@@ -118,7 +119,7 @@ impl Meeting {
                 }
                 return self.watch_peer(host);
             }
-            if admission::has_fallen(host, &trust, &[peer])? {
+            if trust.may_be_revoked(&[peer])? {
                 self.consider(host, peer, Admission::refused_for(host, &trust, &[chain])?)?;
             } else {
                 self.suspend(host, peer)?;
@@ -141,7 +142,7 @@ impl Meeting {
     }
 }
 
-fn is_broken(host: &Host, trust: &Trust, chain: &Subtree, has_news: bool) -> Result<bool> {
+fn is_broken(trust: &LedgerView, chain: &Subtree, has_news: bool) -> Result<bool> {
     // An unstored revocation does not move the log's end.
-    Ok(host.ledger.unstored_revocations().is_on(chain) || (has_news && !trust.is_live(chain)?))
+    Ok(trust.lacks_revocation_on(chain) || (has_news && !trust.is_live(chain)?))
 }

@@ -67,7 +67,7 @@ impl Meeting {
         }
         let revocation = revocations.first().map(|fact| fact.bytes().to_vec()).unwrap_or_default().into();
         self.common.outgoing.push_back(Message::Refuse { revocation, listening });
-        let is_revoked = admission::has_fallen(host, &host.ledger.trust()?, &[peer])?;
+        let is_revoked = host.ledger.read()?.may_be_revoked(&[peer])?;
         let mut refusing = if listening {
             Refusing::listening(Some(Hearing::new(!is_revoked)))
         } else {

@@ -112,7 +112,7 @@ impl FullSubtrees {
 
 /// Tells a peer for which rosters this side is no witness: those that it has no room for, or awaits.
 pub fn lacking(host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
-    let rosters = host.ledger.lacked_rosters(&host.view()?, MAX_NAMED_SUBTREES);
+    let rosters = host.read()?.lacked_rosters(MAX_NAMED_SUBTREES);
     let lacks = (!rosters.is_empty()).then_some(Message::Lacks(List(rosters)));
     let all = in_fair_order(host.ledger.without_room(&host.view()?)?.to_vec(), 1, |subtree| (subtree, 1));
     let no_room =

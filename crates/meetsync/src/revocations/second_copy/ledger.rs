@@ -59,7 +59,7 @@ impl CopyOwner for Ledger {
     }
 
     fn keeps_name_of(&self, key: &Key) -> bool {
-        self.wal.unstored_revocations().is_on(&[*key])
+        self.has_kept_name(&crate::revocations::wal::name_of(key))
     }
 
     fn note_checked(&self) {

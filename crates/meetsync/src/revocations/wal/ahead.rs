@@ -16,10 +16,10 @@ use crate::platform::work;
 use crate::revocations::{Origin, WalRecord};
 use crate::store::Result;
 
-/// The revocations that are ahead of their commit. Read them before you take a view of the store, because a revocation
-/// leaves this list once a later view has it, or once the device is no longer well.
+/// The revocations that are ahead of their commit. One leaves this list once a later view has it, or once the device is
+/// no longer well.
 #[derive(Clone, Default)]
-pub(crate) struct Ahead(Arc<Vec<(Fact, WalRecord)>>);
+pub(super) struct Ahead(Arc<Vec<(Fact, WalRecord)>>);
 
 impl Ahead {
     pub fn is_empty(&self) -> bool {
@@ -40,7 +40,7 @@ impl Ahead {
 }
 
 impl RevocationWal {
-    pub(crate) fn ahead(&self) -> Ahead {
+    pub(super) fn ahead(&self) -> Ahead {
         self.ahead.lock().clone()
     }
 

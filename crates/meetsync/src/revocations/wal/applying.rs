@@ -105,6 +105,7 @@ impl RevocationWal {
         state.new.drain(..given);
         state.given_to = Some(view.generation());
         if state.new.is_empty() && !state.copies.label.loss.is_new {
+            self.times_well.fetch_add(self.check(host, &view).is_err().into(), Ordering::Release);
             self.applied_in.store(view.generation().into(), Ordering::Release);
         }
         Ok(has_applied)

@@ -18,6 +18,7 @@ mod copies;
 mod draining;
 pub(super) mod file;
 mod keeping;
+mod lacked;
 mod unstored_revocations;
 
 use std::sync::Arc;
@@ -30,15 +31,15 @@ use super::{FolderStamps, Origin, WalRecord};
 use crate::fact::{Fact, Key, NetworkId, Verified, VerifyError};
 use crate::platform::{Clock, Disk, Job, beside};
 use crate::store::{Generation, Result, Store, StoreError, View};
-pub(crate) use ahead::Ahead;
+use ahead::Ahead;
 use contents::Contents;
 pub(super) use contents::carrier_of;
 pub(crate) use contents::{STRANGER, Stake};
 use copies::Copies;
 pub(super) use draining::has_only_unattached;
-use unstored_revocations::Places;
-pub(crate) use unstored_revocations::UnstoredRevocations;
-pub(super) use unstored_revocations::revoked_name;
+pub(crate) use lacked::LackedRevocations;
+use unstored_revocations::{Places, UnstoredRevocations};
+pub(super) use unstored_revocations::{name_of, revoked_name};
 
 const NEVER: u64 = u64::MAX;
 
@@ -83,6 +84,8 @@ pub(crate) struct RevocationWal {
     unapplied: Mutex<Vec<(Fact, WalRecord)>>,
     /// The generation of the store that has all the WAL's revocations, apart from the `unapplied` ones.
     applied_in: AtomicU64,
+    /// How often the device has got well.
+    times_well: AtomicU64,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
     /// The last maintenance has left work that waits for the disk.
@@ -124,6 +127,7 @@ impl RevocationWal {
             places,
             unapplied,
             applied_in,
+            times_well: 0.into(),
             due_at,
             is_behind,
         }
@@ -193,6 +197,10 @@ impl RevocationWal {
         }
     }
 
+    pub(crate) fn times_well(&self) -> u64 {
+        self.times_well.load(Ordering::Acquire)
+    }
+
     /// Fails unless the log, or else every file of the WAL, has each revocation that is in force. No revocation is
     /// acknowledged while this fails, since the loss of one file could take it back.
     pub(crate) fn check_kept(&self, store: &Store) -> Result<()> {
@@ -212,7 +220,7 @@ impl RevocationWal {
 
     /// The revocation of `key`, if the WAL has it and the store could not take it.
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
-        self.unstored_revocations().first_on(&[*key])?;
+        self.unstored_revocations().is_on(&[*key]).then_some(())?;
         let unapplied = self.unapplied.lock();
         unapplied.iter().map(|(fact, _)| fact).find(|fact| fact.revoked_key() == Some(*key)).cloned()
     }

@@ -14,9 +14,9 @@ use crate::revocations::{Name, WalRecord};
 use crate::store::{Generation, Position, Record, Result, Store, Subtree, SubtreeSet, View};
 
 #[derive(Clone, Default)]
-pub(crate) struct UnstoredRevocations(Arc<BTreeSet<Name>>);
+pub(super) struct UnstoredRevocations(Arc<BTreeSet<Name>>);
 
-fn name_of(key: &Key) -> Name {
+pub(in crate::revocations) fn name_of(key: &Key) -> Name {
     key.0.as_chunks().0[0]
 }
 
@@ -25,7 +25,7 @@ pub(in crate::revocations) fn revoked_name(revocation: &Fact) -> Option<Name> {
 }
 
 impl RevocationWal {
-    pub(super) fn has_unstored_revocation(&self, name: &Name) -> bool {
+    pub(in crate::revocations) fn has_unstored_revocation(&self, name: &Name) -> bool {
         self.unstored_revocations.lock().0.contains(name)
     }
 
@@ -64,16 +64,8 @@ impl UnstoredRevocations {
         self
     }
 
-    pub fn has(&self, name: &Name) -> bool {
-        self.0.contains(name)
-    }
-
-    pub fn first_on(&self, chain: &[Key]) -> Option<Key> {
-        chain.iter().find(|key| self.0.contains(&name_of(key))).copied()
-    }
-
     pub fn is_on(&self, chain: &[Key]) -> bool {
-        self.first_on(chain).is_some()
+        chain.iter().any(|key| self.0.contains(&name_of(key)))
     }
 }
 
@@ -98,7 +90,9 @@ impl Places {
     fn updated(known: Option<Self>, unstored_revocations: UnstoredRevocations, view: &View) -> Result<Self> {
         let is_same = |known: &Self| Arc::ptr_eq(&known.of.0, &unstored_revocations.0);
         let holds = |known: &Self| {
+            // A later view has no place for a key whose revocation it holds.
             known.generation == view.generation()
+                && known.read_up_to <= view.end()
                 && (is_same(known) || known.of.0.is_subset(&unstored_revocations.0))
         };
         let known = known.filter(holds).unwrap_or_else(|| Self {
@@ -151,7 +145,7 @@ impl Places {
                 view.enrollments_with_prefix(name)?.try_for_each(&mut add)?;
             }
         }
-        view.records_from(known.read_up_to.min(view.end())).try_for_each(add)?;
+        view.records_from(known.read_up_to).try_for_each(add)?;
         // A widened subtree stays even after the keys that it stands for are revoked, so the set is built anew. Waiting
         // until half of them are revoked bounds that work.
         if placed > cap && 2 * revoked >= placed {
@@ -198,33 +192,37 @@ impl RevocationWal {
         Ok((!is_judged && store.is_confirmed()) || view.revoking_any(name)?.next().transpose()?.is_some())
     }
 
-    /// The keys with unstored revocations. Read them before you take a view of the store, because a key leaves this set
-    /// once a later view has its revocation.
-    pub(crate) fn unstored_revocations(&self) -> UnstoredRevocations {
+    /// The keys with unstored revocations. A key leaves this set once a later view has its revocation.
+    pub(super) fn unstored_revocations(&self) -> UnstoredRevocations {
         self.unstored_revocations.lock().clone()
     }
 
     /// Looks up the subtrees of the keys with unstored revocations in advance, so that no meeting has to.
     pub(super) fn look_up_unstored_revocations(&self, store: &Store) {
-        _ = store.view().and_then(|view| self.unvouched_subtrees(&view));
+        let unstored_revocations = self.unstored_revocations();
+        _ = store.view().map(|view| self.subtrees_of(unstored_revocations, false, &view));
     }
 
-    /// The subtrees for which this device is no witness. That is the whole network if the device cannot read where in
-    /// the tree the key of an unstored revocation lies.
-    pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
-        let (unstored_revocations, mut live) = (self.unstored_revocations(), SubtreeSet::default());
-        if unstored_revocations.is_empty() && !self.is_alarm() {
-            return Ok(live);
+    /// The live subtrees of the keys with `unstored_revocations`, or else the whole network.
+    pub(super) fn subtrees_of(
+        &self,
+        unstored_revocations: UnstoredRevocations,
+        is_alarm: bool,
+        view: &View,
+    ) -> SubtreeSet {
+        let mut live = SubtreeSet::default();
+        if unstored_revocations.is_empty() && !is_alarm {
+            return live;
         }
         // The log is read without the lock.
         let known = self.places.lock().clone();
         match Places::updated(known, unstored_revocations, view) {
-            Ok(places) if !self.is_alarm() => {
+            Ok(places) if !is_alarm => {
                 live = places.live.clone();
                 *self.places.lock() = Some(places);
             }
             _ => _ = live.insert(&Subtree::default(), 1),
         }
-        Ok(live)
+        live
     }
 }

@@ -143,7 +143,7 @@ fn a_bare_key_gets_no_yes_and_no_meeting_until_its_revocation_comes() {
     );
     give(&device, &old.revocations_in(5..7));
     old.wait(&device);
-    assert!(device.ledger().unvouched_subtrees(device.trust().unwrap().view()).unwrap().is_empty());
+    assert!(device.read().unwrap().unvouched_subtrees().unwrap().is_empty());
 }
 
 #[test]
@@ -203,7 +203,7 @@ fn a_kill_a_power_loss_or_an_error_at_any_step_on_either_disk_loses_nothing() {
             }
             if story == "bare" {
                 let device = old.start();
-                let doubted = device.ledger().unvouched_subtrees(device.trust().unwrap().view()).unwrap();
+                let doubted = device.read().unwrap().unvouched_subtrees().unwrap();
                 assert_eq!(
                     (old.count_revoked(&device), doubted.iter().count()),
                     (2, 8),

@@ -122,8 +122,7 @@ fn a_puppet_with_many_enrollments_leaves_the_device_a_witness() {
     maintain(&peer);
     disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
     plant(&net, &peer, &[net.revoke(thief, &puppet)]);
-    let view = peer.ledger().store().view().unwrap();
-    assert!(peer.ledger().unvouched_subtrees(&view).unwrap().is_empty());
+    assert!(peer.ledger().read().unwrap().unvouched_subtrees().unwrap().is_empty());
 }
 
 /// The lost tablet was enrolled after the puppets.

@@ -13,20 +13,14 @@ impl Device {
     /// again soon.
     pub fn must_disconnect(&self, key: &Key) -> Result<bool, Error> {
         self.check_process()?;
-        // Read before the store, so that a revocation which is stored meanwhile is found in either.
-        let ahead = self.0.ledger.ahead();
-        let unstored = self.0.ledger.unstored_revocations().with(ahead.keys());
-        if unstored.is_on(&[*key]) {
+        // This needs no store, which may be unreadable.
+        if key.0.first_chunk().is_some_and(|name| self.0.ledger.has_kept_name(name)) {
             return Ok(true);
         }
         // A store that may lack some revocations is still right about those that it holds.
-        let trust = self.0.ledger.trust()?;
-        let has_ended = match trust.standing(key)? {
+        let has_ended = match self.0.ledger.read()?.expected_standing(key)? {
             Standing::Revoked | Standing::CutOff => true,
-            Standing::Trusted => {
-                !unstored.is_empty()
-                    && trust.live_grants(key)?.iter().all(|grant| unstored.is_on(&grant.chain))
-            }
+            Standing::Trusted => false,
             // A compaction drops a cut-off key's enrollment. A wipe drops every enrollment, but a wiped device is
             // stale, and so denies nobody.
             Standing::Unknown => match self.is_trusted(key) {
@@ -34,6 +28,6 @@ impl Device {
                 is_trusted => !is_trusted?,
             },
         };
-        if has_ended { Ok(true) } else { self.trust().map(|_| false) }
+        if has_ended { Ok(true) } else { self.stored_trust().map(|_| false) }
     }
 }

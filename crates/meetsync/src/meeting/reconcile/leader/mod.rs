@@ -189,6 +189,8 @@ impl Leader {
         let summary = match self.summary.take().filter(|summary| summary.matches(theirs)) {
             Some(summary) => summary,
             None if !context.parameters.is_peer_partial => return Err(Failure::OUT_OF_TURN),
+            // Asked before the sums too, since such a revocation may be stored just after they were taken.
+            None if context.host.ledger.has_unstored() => return Ok(()),
             None => match Summary::take(context)? {
                 Some(summary) if summary.matches(theirs) && !context.host.ledger.has_unstored() => {
                     self.say(summary.message());

@@ -112,7 +112,7 @@ impl Outbox {
         let Packing { flow, bytes, .. } = spans.packing.pop_front().expect("each run was planned");
         self.window.unsent(bytes);
         self.queue.charge(&flow, run.bytes.len().saturating_sub(bytes) as u64);
-        if !run.groups.is_empty() && run.is_live(host, &host.view()?)? {
+        if !run.groups.is_empty() && run.is_live(host)? {
             let attempt = |members: Vec<ItemRef>| {
                 let main_item = members[members.len() - 1];
                 let mut attempt =

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hashbrown::HashSet;
 
-use crate::fact::Key;
+use crate::fact::{Fact, Key};
 use crate::meeting::limits::MAX_MESSAGE_BYTES;
 use crate::meeting::transfer::{ItemRef, Packer, Style};
 use crate::meeting::{Host, Result};
@@ -103,11 +103,16 @@ fn are_unrevoked<'k>(
 
 impl PackedRun {
     /// Whether none of its keys has been revoked since it was packed. To be asked just before it leaves.
-    pub fn is_live(&self, host: &Host, view: &View) -> Result<bool> {
+    pub fn is_live(&self, host: &Host) -> Result<bool> {
         // Such a revocation would have to go along with its key's enrollment.
         if host.ledger.has_unstored() {
             return Ok(false);
         }
+        let trust = host.read()?;
+        if trust.ahead().filter_map(Fact::revoked_key).any(|key| self.keys.contains(&key)) {
+            return Ok(false);
+        }
+        let view = trust.view();
         if view.end() > self.checked_at && !view.revoked_keys(self.checked_at..view.end(), 1)?.is_empty() {
             for key in itertools::sorted(&self.keys) {
                 if view.is_revoked(key)? {

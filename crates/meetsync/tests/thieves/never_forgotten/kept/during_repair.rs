@@ -108,7 +108,7 @@ fn a_strangers_revocation_that_came_during_a_repair_leaves_no_doubt_behind() {
     meet(&device(net, &net.teams[0][0], &news), &tablet);
     maintain(&tablet);
     give(&tablet, &news[..1]);
-    assert!(tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap().is_empty());
+    assert!(tablet.read().unwrap().unvouched_subtrees().unwrap().is_empty());
 }
 
 /// The revocation of a key that was handed over is announced whole, and so names no enrollment that is missing.

@@ -292,7 +292,7 @@ fn restarts_give_a_thief_no_new_share_at_another_teams_cost() {
         );
         give(&tablet, &honest);
         maintain(&tablet);
-        let unvouched = tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap();
+        let unvouched = tablet.read().unwrap().unvouched_subtrees().unwrap();
         assert!(unvouched.iter().all(|subtree| subtree.contains(&net.teams[0][4].key())), "{unvouched:?}");
     }
 }

@@ -60,7 +60,7 @@ fn a_crowd_stops_no_other_answer_and_its_refusals_end_when_it_comes_again() {
         dock(&device(net, &net.teams[20][4], &[history, revocations].concat()), &tablet);
         assert!(keys.iter().all(|key| is_revoked(&tablet, key)) && !tablet.is_waiting_for_disk());
         assert_eq!(tablet.status().unwrap().partly_stale, None);
-        assert!(tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap().is_empty());
+        assert!(tablet.read().unwrap().unvouched_subtrees().unwrap().is_empty());
     }
 }
 
