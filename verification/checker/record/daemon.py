@@ -56,7 +56,7 @@ class Daemon(Api):
         recorder = machine.recorder
         super().__init__(recorder, next(recorder.numbers), folder)
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
-        self.machine, self.unread = machine, []
+        self.machine, self.unread, self.is_old = machine, [], is_old
         self.deaf_reader = None
         self.reads_bulletins, self.bulletins = False, set()
         self.following = threading.Lock()
@@ -77,6 +77,12 @@ class Daemon(Api):
             raise NoAnswer("down")
         host, port = ready["listen"].rsplit(":", 1)
         self.address = (host, int(port))
+
+    def post(self, op: str, **args: object) -> dict:
+        """Versions are meant to collide. An earlier release signs them unasked, and refuses the option."""
+        if op == "rosters" and "version" in args and not self.is_old:
+            args["even_if_not_in_force"] = True
+        return super().post(op, **args)
 
     def report_death(self, error=None, free_before=math.inf):
         """As for a request, the room is the least that was seen before and after."""

@@ -1,4 +1,4 @@
-use meetsync::{CallerError, ConsentRefusal, DiskError, Error, Staleness};
+use meetsync::{CallerError, ConsentRefusal, DiskError, Error, NotInForce, Staleness};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +21,9 @@ pub struct ApiError {
     /// With [`ErrorCode::Refused`], the same code as adding the fact would give.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
+    /// With [`ErrorCode::BadRequest`], for a roster whose version would keep it out of force: what would follow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_in_force: Option<Box<NotInForce>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -64,7 +67,7 @@ impl ErrorCode {
     }
 
     pub fn because(self, message: impl ToString) -> ApiError {
-        ApiError { code: self, message: message.to_string(), stale: None, refusal: None }
+        ApiError { code: self, message: message.to_string(), stale: None, refusal: None, not_in_force: None }
     }
 }
 
@@ -77,6 +80,9 @@ impl From<Error> for ApiError {
             Error::Disk(DiskError::Full) => ErrorCode::DiskFull,
             Error::Caller(CallerError::Refused(refusal)) => {
                 return Self { refusal: Some(refusal.code().into()), ..ErrorCode::Refused.because(&error) };
+            }
+            Error::Caller(CallerError::NotInForce(outcome)) => {
+                return Self { not_in_force: Some(outcome.clone()), ..ErrorCode::BadRequest.because(&error) };
             }
             Error::Disk(DiskError::Damaged(_)) => ErrorCode::Damaged,
             Error::Caller(CallerError::NotEmpty) => ErrorCode::NotEmpty,

@@ -99,13 +99,17 @@ pub struct RosterRequest {
     /// Without it, `members` replaces whatever is in force.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub basis: Option<Basis>,
-    /// By default, one more than the highest live version.
+    /// By default, one more than the highest live version. One under which `members` would not be in force is refused.
     pub version: Option<u64>,
     pub members: Vec<Key>,
     /// The keys about which a person has decided, that they belong if they are among `members` and otherwise not. That
     /// clears their flags. It needs a `basis`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub confirmed: Vec<Key>,
+    // Off by default, since an older roster may come back into force. It withdraws a version (gain not measured): use it
+    // once a person has seen the refusal. See journal/bugs/bug-11402-a-named-version-lets-removed-members-in.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub even_if_not_in_force: bool,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
     // use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
     #[serde(default)]

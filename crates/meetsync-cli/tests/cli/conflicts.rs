@@ -61,9 +61,11 @@ fn enrolling_never_settles_a_conflict_in_passing() {
     // With no `--team`, a rescue offers the roster of the old key's scope.
     let scoped = root.sponsor(&["--name", "dan"], &["--scope", "other"]);
     for (version, members) in [("1", ["dan", "ben"]), ("2", ["dan", "dan"]), ("2", ["dan", &ana.key()])] {
-        root.ok(
-            &[&["roster", "sign", "other", "--version", version, "--even-if-stale"], &members[..]].concat()
-        );
+        root.ok(&[
+            &["roster", "sign", "other", "--version", version, "--even-if-stale", "--yes"],
+            &members[..],
+        ]
+        .concat());
     }
     let rescue = text(&scoped.ok(&["rescue", &invitation, "--yes"])["request"]);
     assert_eq!(root.ok(&["enroll", &rescue, "--even-if-stale", "--yes"])["roster"], Value::Null);

@@ -63,17 +63,28 @@ impl Device {
 
     /// Signs a team's whole list of members, whatever the one in force says. Without a version, it follows the
     /// highest live one. To add or drop a member, use `edit_roster`: this could undo another's change.
+    /// A version under which the list would not be in force throws `InvalidArgument`, which says who would be listed.
+    // `even_if_not_in_force`: off by default, since an older roster may come back into force. It withdraws a version (gain not measured): use it
+    // once a person has seen the refusal. See journal/bugs/bug-11402-a-named-version-lets-removed-members-in.md.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/decisions/agreement.md.
-    #[uniffi::method(default(version = None, even_if_stale = false))]
+    #[uniffi::method(default(version = None, even_if_stale = false, even_if_not_in_force = false))]
     pub fn sign_roster(
         &self,
         team: Scope,
         members: Vec<Key>,
         version: Option<u64>,
         even_if_stale: bool,
+        even_if_not_in_force: bool,
     ) -> Result<Fact> {
-        Ok(self.inner()?.sign_roster(team, version, members, when_stale(even_if_stale))?.into())
+        let (device, when_stale) = (self.inner()?, when_stale(even_if_stale));
+        let signed = match version.filter(|_| even_if_not_in_force) {
+            Some(version) => {
+                device.sign_roster_even_if_not_in_force(team, None, version, members, &[], when_stale)
+            }
+            None => device.sign_roster(team, version, members, when_stale),
+        };
+        Ok(signed?.into())
     }
 
     /// Finds the way for this device to revoke `key` that needs the fewest cosigners. It signs nothing.

@@ -344,7 +344,7 @@ class Background(NetworkTest):
 
         root.subscribe(Unruly())
         for members in ([], [root.key()]):
-            root.sign_roster("north", members, version=1, even_if_stale=True)
+            root.sign_roster("north", members, version=1, even_if_stale=True, even_if_not_in_force=True)
         self.assertTrue(done.wait(GIVE_UP_SECONDS))
 
     @unittest.skipUnless(sys.platform == "linux", "it reads /proc")

@@ -195,6 +195,14 @@ class UndoneRemovals(Guards):
         edit(sam, [ana, dan])
         self.assertEqual(sam.flagged_conflicts().conflicts, [])
 
+    def test_a_roster_that_would_not_be_in_force_is_refused(self):
+        ben = self.member(self.root)[1].key()
+        for members in [ben], []:
+            self.root.sign_roster(TEAM, members, even_if_stale=True)
+        with self.assertRaisesRegex(MeetsyncError.InvalidArgument, f"lets in {ben[:16]}"):
+            self.root.sign_roster(TEAM, [self.root.key()], version=2, even_if_stale=True)
+        self.assertEqual(self.root.roster_to_edit(TEAM).in_force.version, 2)
+
     def test_an_admin_confirms_an_undone_addition(self):
         (sam, _), (cora, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
         ben = self.member(self.root)[1].key()

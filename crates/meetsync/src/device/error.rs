@@ -108,6 +108,9 @@ pub enum CallerError {
         "the roster of {0} has changed meanwhile, so this one was not signed; look at it, and edit it again"
     )]
     RosterChanged(Scope),
+    /// A roster was given a version under which it would not be in force.
+    #[error("nothing was signed, since {0}. Leave out the version, so that it follows the highest")]
+    NotInForce(Box<crate::NotInForce>),
     /// The plan of a handover is no longer the one that was shown.
     #[error(
         "the keys, terms or rosters to take over have changed since the plan was shown; look at the new plan, and accept that"

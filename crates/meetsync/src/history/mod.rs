@@ -7,9 +7,11 @@ pub(crate) mod earlier_keys;
 mod editing;
 mod holdings;
 mod membership;
+mod outcome;
 mod removals;
 
 pub use earlier_keys::EarlierKey;
 pub use editing::RosterToEdit;
 pub use holdings::{Absence, Covered, Findings, Gap, Holdings, Lookup};
 pub(crate) use membership::Membership;
+pub use outcome::NotInForce;

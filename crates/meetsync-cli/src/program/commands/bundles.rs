@@ -18,6 +18,7 @@ use serde_json::json;
 use super::describe::{self, MAX_SHOWN, count};
 use super::facts::{self, AddSummary};
 use super::importing::Importer;
+use super::questions::{self, AskAnew, Question};
 use super::resuming::TakenParts;
 use super::sparing::SparingReserve;
 use super::{Context, consequences, unfinished};
@@ -384,9 +385,11 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<Source> {
 fn confirm_paper(context: &Context, paper: &[u8], yes: bool) -> Result<()> {
     let parts = bundle::Reader::new(paper).map_err(|_| not_a_bundle())?.flatten().collect_vec();
     let facts = parts.iter().flat_map(|part| fact_file::entries(part)).flat_map(|entry| Fact::decode(entry?));
-    let keys = facts.filter_map(|fact| fact.revoked_key());
-    keys.unique().for_each(|key| consequences::show(context, key));
-    if yes { Ok(()) } else { context.output.confirm("Put this revocation in force? It cannot be undone.") }
+    let keys = facts.filter_map(|fact| fact.revoked_key()).unique().collect_vec();
+    questions::agree(context, yes, AskAnew::Once, || {
+        let text = "Put this revocation in force? It cannot be undone.";
+        Ok(consequences::before(context, &keys, Question::new((), text.into())))
+    })
 }
 
 fn not_a_bundle() -> Failure {

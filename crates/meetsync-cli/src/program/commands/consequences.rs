@@ -6,6 +6,7 @@ use meetsync::fact::{Key, Role};
 use meetsync_admin::{Falling, Preview, RosterChange};
 
 use super::describe::{self, MAX_SHOWN, count};
+use super::questions::Question;
 use super::{Context, KeyNames};
 use crate::failure::Result;
 use crate::output::ProgressDisplay;
@@ -76,16 +77,39 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     Ok((preview, lines.join("\n")))
 }
 
-/// Shows the consequences to a person. Failing to work them out never holds up a revocation.
+/// Puts the consequences of revoking `keys` before `question`. Failing to work them out never holds up a revocation.
+pub fn before<T>(context: &Context, keys: &[Key], mut question: Question<T>) -> Question<T> {
+    let accounts = keys.iter().filter(|_| !context.output.json).map(|key| account(context, *key));
+    let (texts, gists): (Vec<_>, Vec<_>) = accounts.unzip();
+    question.account = texts.join("\n");
+    question.gist.extend(gists);
+    question
+}
+
+/// Shows the consequences to a person who is not asked anything.
 pub fn show(context: &Context, key: Key) {
     if !context.output.json {
-        context.output.advise(&match of(context, key) {
-            Ok((_, text)) => text,
-            Err(why) => {
-                format!("The key {}\nWhat would fall is not known: {why}", context.names().full_label(&key))
-            }
-        });
+        context.output.advise(&account(context, key).0);
     }
+}
+
+/// The text and the gist.
+fn account(context: &Context, key: Key) -> (String, String) {
+    match of(context, key) {
+        Ok((preview, text)) => (text, gist(&preview)),
+        Err(why) => {
+            let key = context.names().full_label(&key);
+            (format!("The key {key}\nWhat would fall is not known: {why}"), String::new())
+        }
+    }
+}
+
+/// It leaves out the counts of facts and subkeys, which grow all the time in a team that is at work.
+fn gist(preview: &Preview) -> String {
+    let Preview { standing, falling, demoted, teams, rosters, not_copied, exact, .. } = preview;
+    let falling = (falling.admins, falling.devices, falling.subkeys > 0, &falling.keys);
+    let rosters = rosters.iter().map(|change| (&change.team, &change.let_in, &change.shut_out)).collect_vec();
+    format!("{:?}", (standing, falling, demoted, teams, rosters, not_copied, exact))
 }
 
 fn falls_with(context: &Context, own: Key, revoked: Key) -> Result<bool> {

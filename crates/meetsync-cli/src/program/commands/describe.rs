@@ -41,6 +41,14 @@ pub fn some(names: &KeyNames, keys: &[Key], most: usize) -> String {
     }
 }
 
+/// What an enrollment makes of a key. Without a scope, it gets its sponsor's.
+pub fn asked_position(role: Role, scope: Option<&Scope>) -> String {
+    scope.map_or_else(
+        || format!("{} in this device's scope", role.in_words()),
+        |scope| role.in_words_of(scope),
+    )
+}
+
 /// Lines to follow a key's description.
 pub fn guardians(names: &KeyNames, Guardians { keys, quorum }: &Guardians) -> String {
     let listed = keys.iter().map(|key| format!("\n    {}", names.full_label(key))).join("");

@@ -11,6 +11,7 @@ use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, Ros
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
+use super::questions::{self, AskAnew, Question};
 use super::settling::Dispute;
 use super::{Context, KeyNames, allowances, describe, naming, old_keys, rosters};
 use crate::args::{Enroll, KeyName};
@@ -101,14 +102,17 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let even_if_stale = args.even_if_stale;
     // A revocation or a removal may come while the admin compares the keys.
     let confirm = |terms: &EnrollRequest| {
-        context.output.confirm(&question(&context.names(), terms, name.as_ref(), joins.as_deref()))?;
-        check(context, &whole, args)?;
-        match team_to_join(context, args, key, old.as_ref())? {
-            Some(now) if joins.as_ref() != Some(&now) => Err(Failure::usage(
-                "the team's roster has left this device out meanwhile, so nothing was signed; run this again",
-            )),
-            _ => Ok(()),
-        }
+        questions::agree(context, false, AskAnew::UntilUnchanged, || {
+            check(context, &whole, args)?;
+            // The question is about the key, so a second yes would be no decision to undo a removal.
+            if team_to_join(context, args, key, old.as_ref())?.is_some_and(|now| joins.as_ref() != Some(&now))
+            {
+                return Err(Failure::usage(
+                    "the team's roster has left this device out meanwhile, so nothing was signed; run this again",
+                ));
+            }
+            Ok(Question::new((), question(&context.names(), terms, name.as_ref(), joins.as_deref())))
+        })
     };
     let request = EnrollRequest {
         consent: request.consent.clone(),
@@ -456,6 +460,7 @@ fn put_in_force(
         version: None,
         members,
         confirmed: Vec::from_iter(confirmed),
+        even_if_not_in_force: false,
         even_if_stale,
     };
     let roster = rosters::signed(context, &request)?;
@@ -516,10 +521,7 @@ fn question(
     let EnrollRequest { consent, role, scope, label, .. } = request;
     let mut called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
     called.extend(label.iter().map(|label| format!("\n  labelled {}", describe::label(label))));
-    let position = scope.as_ref().map_or_else(
-        || format!("{} in this device's scope", role.in_words()),
-        |scope| role.in_words_of(scope),
-    );
+    let position = describe::asked_position(*role, scope.as_ref());
     let guardians = describe::guardians(names, &consent.guardians);
     let team = team.map(|team| format!("\n  on the roster of {team}")).unwrap_or_default();
     format!(

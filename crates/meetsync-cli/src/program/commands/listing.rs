@@ -13,6 +13,15 @@ use crate::args::{ListArgs, Listed};
 use crate::failure::{Exit, Result};
 use crate::table::Table;
 
+const DEVICE_COLUMNS: [&str; 8] =
+    ["key", "standing", "role", "scope", "teams", "sponsor", "warning", "label"];
+const REVOCATION_COLUMNS: [&str; 7] = ["dated", "key", "role", "scope", "by", "by_label", "label"];
+
+/// Whether a list of keys has a column of this name.
+pub fn is_a_column(name: &str) -> bool {
+    DEVICE_COLUMNS.contains(&name) || REVOCATION_COLUMNS.contains(&name)
+}
+
 pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
     let whole_scope = ListQuery { scope: args.scope.clone(), ..ListQuery::default() };
     let query = ListQuery {
@@ -104,8 +113,7 @@ fn devices(list: &DeviceList, teams: &TeamList, digits: usize) -> Table {
             label(one),
         ]
     };
-    let heads = ["key", "standing", "role", "scope", "teams", "sponsor", "warning", "label"];
-    Table::new(heads, list.devices.iter().map(row))
+    Table::new(DEVICE_COLUMNS, list.devices.iter().map(row))
 }
 
 /// `signers` has one entry for each roster.
@@ -140,7 +148,7 @@ fn revocations(revocations: &[ListedRevocation], digits: usize) -> Table {
             label(revoked),
         ]
     };
-    Table::new(["dated", "key", "role", "scope", "by", "by_label", "label"], revocations.iter().map(row))
+    Table::new(REVOCATION_COLUMNS, revocations.iter().map(row))
 }
 
 fn standing(standing: Standing) -> &'static str {

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN};
+use super::questions::{self, AskAnew, Question};
 use super::{Context, FOLDER_WAIT, KeyNames};
 use crate::args::{Enroll, KeyArgs, KeyName};
 use crate::failure::{Exit, Failure, Result};
@@ -146,19 +147,21 @@ pub fn erase(context: &Context, KeyName(digits): &KeyName, args: &KeyArgs) -> Re
         ));
     };
     if !(args.yes && args.give_up_key) {
-        let known = context.client()?.summaries(&[key])?;
-        let is_admin =
-            known.iter().any(|old| (old.standing, old.role) == (Standing::Trusted, Some(Role::Admin)));
-        let warning = if is_admin { "\nTAKE CARE: it is a trusted admin's." } else { "" };
-        if !args.yes {
-            context.output.confirm(&format!(
+        questions::agree(context, args.yes, AskAnew::UntilUnchanged, || {
+            let known = context.client()?.summaries(&[key])?;
+            let is_admin =
+                known.iter().any(|old| (old.standing, old.role) == (Standing::Trusted, Some(Role::Admin)));
+            if args.yes && is_admin {
+                return Err(Failure::usage(
+                    "nothing was done, since that key is a trusted admin's. To erase it all the same, add --give-up-key",
+                ));
+            }
+            let warning = if is_admin { "\nTAKE CARE: it is a trusted admin's." } else { "" };
+            let text = format!(
                 "Erase the secret of {key}? It cannot be undone.{warning}\nKeep it until this device's present key is enrolled."
-            ))?;
-        } else if is_admin {
-            return Err(Failure::usage(
-                "nothing was done, since that key is a trusted admin's. To erase it all the same, add --give-up-key",
-            ));
-        }
+            );
+            Ok(Question::new((), text))
+        })?;
     }
     folder.erase_leftover_secret(&key)?;
     context.output.result(&json!({ "erased": key }), &format!("Erased the secret of {key}"))?;

@@ -15,6 +15,7 @@ use meetsync_cli::api::{ConsentRequest, ErrorCode, RevokeRequest};
 use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
 
+use super::questions::{self, AskAnew, Question};
 use super::{Context, FOLDER_WAIT, describe, joining, own_key};
 use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
@@ -130,18 +131,16 @@ fn first_request(
             let is_full = last.as_ref().is_some_and(|last| last.key_about_to_drop().is_some());
             let risks =
                 [(!is_fresh).then_some(MoveRisk::ForgottenKey), is_full.then_some(MoveRisk::UnnamedKey)];
-            let risks = risks.into_iter().flatten().collect();
-            agree(
-                context,
-                args,
-                &MovePlan {
-                    standing: Standing::Unknown,
-                    used_as,
-                    subkeys: Vec::new(),
-                    revoked_subkeys: Vec::new(),
-                    risks,
-                },
-            )?;
+            let plan = MovePlan {
+                standing: Standing::Unknown,
+                used_as,
+                subkeys: Vec::new(),
+                revoked_subkeys: Vec::new(),
+                risks: risks.into_iter().flatten().collect(),
+            };
+            questions::agree(context, args.yes, AskAnew::UntilUnchanged, || {
+                question(context, args, &plan, ())
+            })?;
             let new = own_key::new_secret()?;
             let mut made = request(&new)?;
             made.follow(&*current, used_as, last.as_ref(), &new)?;
@@ -189,23 +188,21 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     // All that can be refused comes before the first revocation.
     folder.check_config(&status.keep)?;
     let new = own_key::new_secret()?;
-    let (next_key, mut made) = (folder.next_key(&new)?, request(&new)?);
+    let next_key = folder.next_key(&new)?;
     if context.embedded.get().is_none() && client.status()?.lacks_passphrase {
         return Err(Failure::usage(
             "nothing was done, since the daemon lacks the passphrase and so could not open a new key; stop the daemon, \
              run this again, and if ssh-agent has the old key, replace that with the new one before you start it",
         ));
     }
-    made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
-    let revoked =
-        client.summaries(&guardians.keys)?.into_iter().filter(|one| one.standing == Standing::Revoked);
-    made.check_guardians(&Vec::from_iter(revoked.map(|one| one.key)))?;
-    agree(context, args, &plan)?;
-    if plan_move(context, sponsor)?.risks != plan.risks && !args.give_up_key {
-        return Err(Failure::usage(
-            "news of this device's key has come meanwhile, so nothing was done; run this again",
-        ));
-    }
+    let (plan, mut made) = questions::agree(context, args.yes, AskAnew::UntilUnchanged, || {
+        let (plan, mut made) = (plan_move(context, sponsor)?, request(&new)?);
+        made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
+        let revoked =
+            client.summaries(&guardians.keys)?.into_iter().filter(|one| one.standing == Standing::Revoked);
+        made.check_guardians(&Vec::from_iter(revoked.map(|one| one.key)))?;
+        question(context, args, &plan, (plan.clone(), made))
+    })?;
     let mut revocations = Vec::new();
     for key in plan.subkeys {
         revocations.push(client.revoke(&RevokeRequest { key, plan: None, cosignatures: Vec::new() })?.bytes);
@@ -242,7 +239,8 @@ fn shown_again(mut last: WholeRequest, args: &Join) -> WholeRequest {
 }
 
 /// Shows what will end. Even a key that was never enrolled may have been named as a guardian.
-fn agree(context: &Context, args: &Join, MovePlan { standing, subkeys, risks, .. }: &MovePlan) -> Result<()> {
+fn question<T>(context: &Context, args: &Join, ending: &MovePlan, plan: T) -> Result<Question<T>> {
+    let MovePlan { standing, subkeys, risks, .. } = ending;
     if let Some((hash, ticked)) = &args.shown
         && (*hash != Join::hash_of(subkeys) || risks.iter().any(|risk| !ticked.contains(risk)))
     {
@@ -263,10 +261,11 @@ fn agree(context: &Context, args: &Join, MovePlan { standing, subkeys, risks, ..
     lines.extend(risks.iter().map(|risk| format!("TAKE CARE: {risk}.")));
     let shown = lines.join("\n");
     if !args.yes {
-        context.output.confirm(&format!("{shown}\nGo on?"))
+        // The text names only the first few subkeys.
+        let gist = format!("{shown}{subkeys:?}");
+        Ok(Question { gist, ..Question::new(plan, format!("{shown}\nGo on?")) })
     } else if risks.is_empty() || args.give_up_key {
-        context.output.advise(&shown);
-        Ok(())
+        Ok(Question { account: shown, ..Question::needless(plan) })
     } else {
         Err(Failure::Usage(format!(
             "nothing was done, since --yes is not enough here. To go on, add --give-up-key:\n{shown}"

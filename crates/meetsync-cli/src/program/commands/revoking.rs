@@ -10,6 +10,7 @@ use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, Revoke
 use meetsync_cli::{Client, ClientError};
 use serde_json::json;
 
+use super::questions::{self, AskAnew, Question};
 use super::{Context, KeyNames, consequences, describe};
 use crate::args::{Carry, Revoke};
 use crate::failure::{Exit, Failure, Result};
@@ -44,10 +45,10 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
             "the cosignature in the name of {guardian} is forged; leave it out"
         )));
     }
-    consequences::show(context, key);
     let cosignatures =
         cosigned.iter().map(|each| each.cosignature).unique_by(|each| each.signer).collect_vec();
     let Some(cosignatures) = quorum_among(context, &plan, &cosignatures)? else {
+        consequences::show(context, key);
         let signers = cosignatures.iter().map(|each| each.signer);
         let signed = signers.filter(|signer| plan.guardians.keys.contains(signer)).collect_vec();
         return petition(context, plan, &signed, &args.carry);
@@ -77,11 +78,12 @@ fn quorum_among(
 
 fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {
     let (key, names, mut client) = (request.key, context.names(), context.client()?);
-    let earlier = earlier_keys(&mut client, key);
-    if !args.yes {
+    let earlier = questions::agree(context, args.yes, AskAnew::Once, || {
+        let earlier = earlier_keys(&mut client, key);
         let others = and_earlier(&names, &earlier.to_end);
-        context.output.confirm(&format!("Revoke {}{others}? It cannot be undone.", names.label(&key)))?;
-    }
+        let text = format!("Revoke {}{others}? It cannot be undone.", names.label(&key));
+        Ok(consequences::before(context, &[key], Question::new(earlier, text)))
+    })?;
     let revocation = client.revoke(request)?;
     let mut text =
         format!("Revoked {}\nThe revocation is the fact {}", names.full_label(&key), revocation.id);
@@ -213,23 +215,22 @@ fn other_keys(names: &KeyNames, client: &mut Client, key: Key) -> Vec<String> {
 
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {
     let (names, mut client) = (context.names(), context.client()?);
-    let EarlierKeys { to_end, mut left, is_complete } = earlier_keys(&mut client, request.key);
-    let (mut on_paper, mut plans) = (Vec::new(), Vec::new());
-    for key in to_end {
-        match client.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0) {
-            Some(plan) => {
-                on_paper.push(key);
-                plans.push(RevokeRequest { key, plan: Some(plan), cosignatures: Vec::new() });
+    let look = || {
+        let EarlierKeys { to_end, mut left, is_complete } = earlier_keys(&mut client, request.key);
+        let mut plans = Vec::new();
+        for key in to_end {
+            match client.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0) {
+                Some(plan) => plans.push(RevokeRequest { key, plan: Some(plan), cosignatures: Vec::new() }),
+                None => left.push(key),
             }
-            None => left.push(key),
         }
-    }
-    let label = names.label(&request.key) + &and_earlier(&names, &on_paper);
-    if !yes {
-        context.output.confirm(&format!(
-            "Make a paper with which anyone can revoke {label}? It cannot be withdrawn."
-        ))?;
-    }
+        let on_paper = plans.iter().map(|one| one.key).collect_vec();
+        let label = names.label(&request.key) + &and_earlier(&names, &on_paper);
+        let text = format!("Make a paper with which anyone can revoke {label}? It cannot be withdrawn.");
+        let question = Question::new((plans, on_paper, left, is_complete, label), text);
+        Ok(consequences::before(context, &[request.key], question))
+    };
+    let (plans, on_paper, left, is_complete, label) = questions::agree(context, *yes, AskAnew::Once, look)?;
     let facts: Vec<_> =
         [request].into_iter().chain(&plans).map(|one| client.revoke_later(one)).flatten_ok().try_collect()?;
     let paper = Paper { bundle: bundle::encode(&facts).map_err(Failure::System)? }.to_text();
@@ -306,22 +307,21 @@ pub fn cosign(
 ) -> Result<Exit> {
     let plan = input::ticket::<Petition>(petition)?.plan_in(context.folder.network()?)?;
     let (RevocationPlan { author, key, .. }, names) = (&plan, context.names());
-    consequences::show(context, *key);
     let (asker, target) = (names.label(author), names.label(key));
-    let standing = context.client()?.explain(*author, None)?.standing;
-    // The library refuses too, but only after the person would have been asked in vain.
-    if matches!(standing, Standing::Revoked | Standing::CutOff) && even_if != Some(standing) {
-        return Err(say_how_to_agree(refusal_of(standing).into()));
-    }
-    if !yes {
+    questions::agree(context, yes, AskAnew::Once, || {
+        let standing = context.client()?.explain(*author, None)?.standing;
+        // The library refuses too, but only after the person would have been asked in vain.
+        if matches!(standing, Standing::Revoked | Standing::CutOff) && even_if != Some(standing) {
+            consequences::show(context, *key);
+            return Err(say_how_to_agree(refusal_of(standing).into()));
+        }
         let which = match standing {
             Standing::Trusted => String::new(),
             standing => format!(", which is {},", describe::standing(standing)),
         };
-        context
-            .output
-            .confirm(&format!("Agree that {asker}{which} revokes {target}? It cannot be taken back."))?;
-    }
+        let text = format!("Agree that {asker}{which} revokes {target}? It cannot be taken back.");
+        Ok(consequences::before(context, &[*key], Question::new((), text)))
+    })?;
     let cosignature = context.client()?.cosign(&plan, even_if).map_err(say_how_to_agree)?;
     let cosignature = Cosigned { cosignature, plan: plan.clone() }.to_text();
     context.output.advise(&format!(

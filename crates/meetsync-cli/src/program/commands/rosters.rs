@@ -4,15 +4,16 @@ use std::collections::HashMap;
 use itertools::Itertools;
 use meetsync::fact::{Key, Scope};
 use meetsync::ticket::Nickname;
-use meetsync::{InForce, Standing};
+use meetsync::{InForce, NotInForce, Standing};
 use meetsync_admin::{Conflict, KeySummary};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{
-    Conflicts, ConflictsQuery, ErrorCode, FactView, Held, MAX_CONFLICTS, RosterRequest, SuccessorQuery,
-    TeamView,
+    ApiError, Conflicts, ConflictsQuery, ErrorCode, FactView, Held, MAX_CONFLICTS, RosterRequest,
+    SuccessorQuery, TeamView,
 };
 use serde::Serialize;
 
+use super::questions::{self, AskAnew, Question};
 use super::settling::Dispute;
 use super::{Context, describe, listing};
 use crate::args::{KeyName, RosterChangeArgs, RosterSigning};
@@ -66,6 +67,9 @@ struct SignedRoster {
     /// Only if it settles a conflict.
     #[serde(skip_serializing_if = "Option::is_none")]
     brought_back: Option<Vec<Key>>,
+    /// Only if its version keeps it out of force.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_in_force: Option<Box<NotInForce>>,
 }
 
 pub fn sign(
@@ -108,14 +112,56 @@ fn change(
         // A whole list was not made from the one in force, and may be older than a removal, which must then be flagged.
         let basis = (dispute.is_some() || !named.is_empty()).then_some(view.basis);
         let brought_back = dispute.map(|dispute| dispute.brought_back(context, &members)).transpose()?;
-        let request = RosterRequest { team: team.clone(), basis, version, members, confirmed, even_if_stale };
-        Ok((SignedRoster { roster: signed(context, &request)?, brought_back }, request.members))
+        let (team, even_if_not_in_force) = (team.clone(), false);
+        let request =
+            RosterRequest { team, basis, version, members, confirmed, even_if_not_in_force, even_if_stale };
+        let (roster, not_in_force) = signed_as_agreed(context, &request, yes)?;
+        Ok((SignedRoster { roster, brought_back, not_in_force }, request.members))
     })?;
     let FactView { body, id, .. } = &signed.roster;
+    let verb = if signed.not_in_force.is_some() { "Signed, but NOT IN FORCE" } else { "Signed" };
     context
         .output
-        .result(&signed, &format!("Signed: {}\nThe roster is the fact {id}", describe::body(body)))?;
+        .result(&signed, &format!("{verb}: {}\nThe roster is the fact {id}", describe::body(body)))?;
     Ok(members)
+}
+
+/// Signs at once a roster that comes into force. Of any other, the refusal says what would follow, and a person decides.
+fn signed_as_agreed(
+    context: &Context,
+    request: &RosterRequest,
+    yes: bool,
+) -> Result<(FactView, Option<Box<NotInForce>>)> {
+    let attempt = || {
+        let outcome = match signed(context, request) {
+            Err(Failure::Client(ClientError::Api(ApiError { not_in_force: Some(outcome), .. }))) => outcome,
+            signed => return Ok(Question::needless(Ok(signed?))),
+        };
+        let account = describe_outcome(context, &outcome);
+        let text = format!("{account}\nWithout --version it would be in force. Sign it all the same?");
+        let account = if yes { account } else { String::new() };
+        Ok(Question { account, ..Question::new(Err(outcome), text) })
+    };
+    Ok(match questions::agree(context, yes, AskAnew::UntilUnchanged, attempt)? {
+        Ok(roster) => (roster, None),
+        Err(outcome) => (
+            signed(context, &RosterRequest { even_if_not_in_force: true, ..request.clone() })?,
+            Some(outcome),
+        ),
+    })
+}
+
+fn describe_outcome(context: &Context, outcome: &NotInForce) -> String {
+    let (NotInForce { team, instead, let_in, kept_in, left_out }, names) = (outcome, context.names());
+    let instead = instead.map_or("No version".into(), |version| format!("Version {version}"));
+    let effects = [("LETS IN", let_in), ("KEEPS IN", kept_in), ("leaves out", left_out)];
+    let effects = effects.iter().filter(|(_, keys)| !keys.is_empty());
+    format!(
+        "This roster of {team} would NOT BE IN FORCE, since its version is taken or too low. {instead} would.{}",
+        effects
+            .map(|(verb, keys)| format!("\n  That {verb} {}.", describe::some(&names, keys, usize::MAX)))
+            .join("")
+    )
 }
 
 /// A member's subkeys act for the team. A device that does not keep them can deny nobody, who may be one.

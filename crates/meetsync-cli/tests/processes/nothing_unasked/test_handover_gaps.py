@@ -137,7 +137,7 @@ class Thief(Region):
         self.sam.ok("roster", "sign", TEAM, self.dropped, self.member)
         self.sam.ok("roster", "remove", TEAM, self.dropped)
         self.gather(self.sam)
-        self.dana.ok("roster", "sign", TEAM, *members, "--version", 2)
+        self.dana.ok("roster", "sign", TEAM, *members, "--version", 2, "--yes")
         self.accept_unseen_and_revoke()
         self.assert_denied(self.dropped)
 
@@ -150,11 +150,11 @@ class Thief(Region):
     def assert_its_member_stays_out(self, accepts_between):
         self.sam.ok("roster", "sign", TEAM, self.member, "--version", 2)
         self.gather(self.sam)
-        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", 1)
+        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", 1, "--yes")
         self.gather()
         if accepts_between:
             self.omar.run("handover", "accept", self.dana.key, "--yes")
-        self.dana.ok("roster", "sign", TEAM, "--empty", "--version", 2)
+        self.dana.ok("roster", "sign", TEAM, "--empty", "--version", 2, "--yes")
         self.accept_unseen_and_revoke()
         self.assert_denied(self.dropped)
 
@@ -167,7 +167,7 @@ class Thief(Region):
     def test_a_low_version_and_an_honest_conflict_long_after(self):
         self.sam.ok("roster", "sign", TEAM, self.member, "--version", 2)
         self.gather(self.sam)
-        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", 1)
+        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", 1, "--yes")
         self.accept_unseen_and_revoke()
         self.root.ok("roster", "sign", TEAM, self.spare[0], "--version", 2, "--yes")
         self.assert_denied(self.dropped)

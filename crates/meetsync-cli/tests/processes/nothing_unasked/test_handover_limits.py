@@ -245,9 +245,9 @@ class ThiefOfTheLeaver(Region):
         for members in [self.member], [self.member, self.spare[0]], [self.member, *self.spare[:2]]:
             self.sam.ok("roster", "sign", TEAM, *members, "--version", 2 * len(members))
         self.gather(self.sam)
-        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", version)
+        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", version, "--yes")
         for taken in 2, 4, 6:
-            self.dana.ok("roster", "sign", TEAM, "--empty", "--version", taken)
+            self.dana.ok("roster", "sign", TEAM, "--empty", "--version", taken, "--yes")
         self.gather()
         self.omar.run("handover", "accept", self.dana.key, "--yes")
         meet_all(self.root, self.omar)

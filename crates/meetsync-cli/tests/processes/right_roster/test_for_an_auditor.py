@@ -79,7 +79,7 @@ class History(Team):
         self.sign(self.sam, 1, self.ana)
         self.alma.serve()
         for n in range(40):
-            roster = {"team": TEAM, "version": 1, "members": [f"{n:064x}"], "even_if_stale": True}
+            roster = {"team": TEAM, "version": 1, "members": [f"{n:064x}"], "even_if_stale": True, "even_if_not_in_force": True}
             self.assertEqual(self.alma.api("POST", "/v1/rosters", roster)[0], 200)
         self.gather(self.alma, self.sam)
         self.root.ok("revoke", self.alma.key, "--yes")

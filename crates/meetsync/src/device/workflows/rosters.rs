@@ -15,6 +15,20 @@ const MAX_TRIES: usize = 8;
 /// A cut-off roster that is further above the live ones than this is a thief's, and its version is not skipped.
 const MAX_SKIPPED: u64 = 256;
 
+/// The version that a roster is to have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Version {
+    Next,
+    Named(u64),
+    EvenIfNotInForce(u64),
+}
+
+impl From<Option<u64>> for Version {
+    fn from(named: Option<u64>) -> Self {
+        named.map_or(Self::Next, Self::Named)
+    }
+}
+
 impl Device {
     /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
     pub fn roster_to_edit(&self, team: &Scope) -> Result<RosterToEdit, Error> {
@@ -23,7 +37,8 @@ impl Device {
 
     /// Signs the roster that replaces the one from which `basis` was read, by [`Device::roster_to_edit`]. If that has
     /// changed since, by another call or by a meeting, this stores nothing and gives [`CallerError::RosterChanged`].
-    /// Without a version, it follows the highest live one, and any cut-off ones just above that.
+    /// Without a version, it follows the highest live one, and any cut-off ones just above that. A version under which
+    /// the list would not be in force gives [`CallerError::NotInForce`].
     pub fn edit_roster(
         &self,
         team: Scope,
@@ -48,11 +63,12 @@ impl Device {
     ) -> Result<Fact, Error> {
         self.check_process()?;
         let _turn = self.0.signing_roster.lock();
-        self.try_roster(&team, Some(basis), version, &members, confirmed, when_stale)
+        self.try_roster(&team, Some(basis), version.into(), &members, confirmed, when_stale)
     }
 
     /// Signs a roster of exactly these members, whatever the one in force says. Without a version, it follows the
     /// highest live one. To add or drop a member, use [`Device::edit_roster`]: this could undo another's change.
+    /// A version under which the list would not be in force gives [`CallerError::NotInForce`].
     pub fn sign_roster(
         &self,
         team: Scope,
@@ -62,7 +78,7 @@ impl Device {
     ) -> Result<Fact, Error> {
         self.check_process()?;
         let _turn = self.0.signing_roster.lock();
-        let attempt = || self.try_roster(&team, None, version, &members, &[], when_stale);
+        let attempt = || self.try_roster(&team, None, version.into(), &members, &[], when_stale);
         for _ in 1..MAX_TRIES {
             match attempt() {
                 Err(Error::Caller(CallerError::RosterChanged(_))) => {}
@@ -72,18 +88,38 @@ impl Device {
         attempt()
     }
 
+    /// Signs a list that [`CallerError::NotInForce`] has refused, once a person has seen that refusal. A second list
+    /// under one version withdraws that version. The other arguments are those of [`Device::edit_roster_confirming`].
+    pub fn sign_roster_even_if_not_in_force(
+        &self,
+        team: Scope,
+        basis: Option<Basis>,
+        version: u64,
+        members: Vec<Key>,
+        confirmed: &[Key],
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        self.check_process()?;
+        let _turn = self.0.signing_roster.lock();
+        self.try_roster(&team, basis, Version::EvenIfNotInForce(version), &members, confirmed, when_stale)
+    }
+
     fn try_roster(
         &self,
         team: &Scope,
         basis: Option<Basis>,
-        named: Option<u64>,
+        asked: Version,
         members: &[Key],
         confirmed: &[Key],
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
         let grant = || self.grant_to_sign(when_stale, Some(team), |grant| grant.may_sign_roster(team));
         let via = grant()?;
-        let version = named.map_or_else(|| self.next_version(&self.trust()?, team), Ok)?;
+        let version = match asked {
+            Version::Next => self.next_version(&self.trust()?, team)?,
+            Version::Named(version) | Version::EvenIfNotInForce(version) => version,
+        };
+        let roster = Roster::new(team.clone(), version, members.to_vec());
         let still_stands = |trust: &Trust| {
             if !trust.is_live(&via.subtree())? {
                 return Err(CallerError::NotEntitled.into());
@@ -92,18 +128,23 @@ impl Device {
                 Some(basis) => trust.roster_to_edit(team)?.basis != basis,
                 None => false,
             };
-            if is_another || (named.is_none() && self.next_version(trust, team)? != version) {
+            if is_another || (asked == Version::Next && self.next_version(trust, team)? != version) {
                 return Err(CallerError::RosterChanged(team.clone()).into());
+            }
+            if let Version::Named(_) = asked
+                && let Some(outcome) = trust.if_signed(&roster)?
+            {
+                return Err(CallerError::NotInForce(outcome.into()).into());
             }
             Ok(())
         };
-        let (trust, roster) = (self.trust()?, Roster::new(team.clone(), version, members.to_vec()));
+        let trust = self.trust()?;
         still_stands(&trust)?;
         let edit = self.edit_that_makes(&trust, &roster, confirmed, basis.is_some())?;
         drop(trust);
         // A key store may ask a person, who can take any time. So the store is not locked meanwhile, and all is
         // checked again.
-        let fact = self.sign(via.id, Body::Roster(roster))?;
+        let fact = self.sign(via.id, Body::Roster(roster.clone()))?;
         // The edit comes first, since a disk that fills up may take only some, and it counts only with its roster.
         let mut facts: Vec<_> = edit.bodies().map(|body| self.sign(via.id, body)).try_collect()?;
         facts.push(fact.clone());

@@ -3,9 +3,17 @@
 //! The `csv` crate reads something out of any text, so an unclosed quote would swallow the later rows in silence.
 //! Each cell that it gives is therefore held against the text that it came from.
 
+use itertools::Itertools;
+
+pub const LINE_BREAKS: [char; 2] = ['\n', '\r'];
+
 pub struct Row {
     pub number: usize,
     pub cells: Vec<String>,
+    pub has_line_break: bool,
+    /// Whether it would be several whole rows without its quotes. Two stray quotes, such as ditto marks, make one cell of
+    /// all that lies between them.
+    pub looks_like_several: bool,
 }
 
 /// The number of a row in which a quote is out of place. Nothing after it can be read with certainty.
@@ -24,7 +32,13 @@ pub fn rows(text: &str, separator: char) -> impl Iterator<Item = Result<Row, Bad
         }
         unread = record.iter().try_fold(rest, |rest, cell| after_cell(rest, cell, separator));
         let cells = record.iter().map(|cell| cell.trim_matches(is_invisible).to_owned()).collect();
-        Some(unread.map(|_| Row { number, cells }).ok_or(BadQuote(number)))
+        let unquoted = record.iter().join(&separator.to_string());
+        let is_whole = |line: &&str| !line.trim().is_empty() && line.split(separator).count() >= record.len();
+        let looks_like_several = unquoted.split(LINE_BREAKS).filter(is_whole).count() > 1;
+        let has_line_break = unquoted.contains(LINE_BREAKS);
+        Some(
+            unread.map(|_| Row { number, cells, has_line_break, looks_like_several }).ok_or(BadQuote(number)),
+        )
     })
     .filter(|row| !row.as_ref().is_ok_and(|row| row.cells.iter().all(String::is_empty)))
 }

@@ -11,12 +11,13 @@ use std::io::Write;
 use std::path::Path;
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Role};
+use meetsync::fact::{Guardians, Key, Role};
 use meetsync_cli::api::{EnrollRequest, RosterRequest};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN};
+use super::questions::{self, AskAnew, Question};
 use super::{Context, rosters};
 use crate::args::Batch;
 use crate::failure::{Exit, Failure, Result};
@@ -28,31 +29,18 @@ const ENROLLMENTS_PER_COMMIT: usize = 500;
 
 pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     let sheet = sheet::read(&args.sheet)?;
-    if sheet.has_title {
-        context.output.advise("The rows above the columns' names are not read.");
-    }
-    if !sheet.other_columns.is_empty() {
-        context.output.advise(&format!("These columns are not read: {}.", some(&sheet.other_columns)));
-    }
-    let plan = Plan::make(context, &args.requests, sheet.rows)?;
-    let new_teams =
-        plan.rosters.iter().filter(|next| next.is_new).map(|next| next.team.to_string()).collect_vec();
+    sheet.unread.tell(context.output);
+    let requests = Plan::read(context, &args.requests, sheet.rows)?;
     let status = context.client()?.status()?.device;
     let needs_override = status.stale.is_some() && !args.even_if_stale;
-    let needs_new_teams = !new_teams.is_empty() && !args.new_teams;
-    let unguarded = unguarded(&plan, status.key);
-    if !unguarded.is_empty() {
-        context.output.advise(&format!(
-            "WARNING: only this device and the admins above it could revoke {}: {}.\nSo that a standby admin can too, \
-             have them join with `meetsync invite --guardian STANDBY`. Once they are enrolled, `meetsync revoke-all \
-             --for-later` makes papers instead.",
-            count(unguarded.len(), "key"),
-            some(&unguarded)
-        ));
-    }
-    if !args.dry_run && !plan.new.is_empty() {
-        if needs_new_teams {
-            let teams = some(&new_teams);
+    let plan = questions::agree(context, args.yes, AskAnew::UntilUnchanged, || {
+        let plan = requests.review(context)?;
+        let account = warn_of_unguarded(&unguarded(&plan, status.key));
+        if args.dry_run || plan.new.is_empty() {
+            return Ok(Question { account, ..Question::needless(plan) });
+        }
+        if !args.new_teams && !new_teams(&plan).is_empty() {
+            let teams = some(&new_teams(&plan));
             return Err(Failure::Usage(format!(
                 "these teams have no roster here: {teams}; check their spelling, or add --new-teams to start them"
             )));
@@ -62,21 +50,26 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
             let answer = context.client()?.check(status.key, None);
             answer.map_err(|error| describe::offer_override(context, error))?;
         }
-        if !args.yes {
-            context.output.confirm(&format!(
-                "{}\nEach enrollment lasts until its key is revoked.\nWhoever could write to that folder could have put a request of their own there. Sign?",
-                account(&plan, "To sign", &new_teams)
-            ))?;
-        }
+        let text = format!(
+            "{}\nEach enrollment lasts until its key is revoked.\nWhoever could write to that folder could have put a request of their own there. Sign?",
+            account_of(&plan, "To sign")
+        );
+        Ok(Question { account, ..Question::new(plan, text) })
+    })?;
+    if !args.dry_run && !plan.new.is_empty() {
         sign(context, &plan, args.even_if_stale)?;
     }
     if let Some(folder) = args.welcomes.as_ref().filter(|_| !args.dry_run) {
         write_welcomes(context, &plan, folder)?;
     }
     let listed = |entries: &[PlannedEnrollment]| {
-        Vec::from_iter(
-            entries.iter().map(|one| json!({ "request": one.row.request, "key": one.consent.key })),
-        )
+        let terms = |PlannedEnrollment { row, file, consent, label, .. }: &PlannedEnrollment| {
+            json!({
+                "row": row.number, "request": row.request, "file": file, "key": consent.key, "role": row.role,
+                "scope": row.scope, "team": row.team, "label": label, "guardians": consent.guardians,
+            })
+        };
+        entries.iter().map(terms).collect_vec()
     };
     let value = json!({
         "dry_run": args.dry_run,
@@ -84,14 +77,13 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
         "already_enrolled": listed(&plan.done),
         "rosters": plan.rosters.iter().map(|next| &next.team).collect_vec(),
         "left_out": plan.left_out,
-        "unguarded": unguarded,
+        "unguarded": unguarded(&plan, status.key),
         "unlisted": plan.unlisted,
-        "unread_columns": sheet.other_columns,
+        "unread_rows": sheet.unread.title_rows,
+        "unread_columns": sheet.unread.columns,
     });
-    context
-        .output
-        .result(&value, &account(&plan, if args.dry_run { "Would sign" } else { "Signed" }, &new_teams))?;
-    if args.dry_run && needs_new_teams {
+    context.output.result(&value, &account_of(&plan, if args.dry_run { "Would sign" } else { "Signed" }))?;
+    if args.dry_run && !args.new_teams && !new_teams(&plan).is_empty() {
         context.output.advise("If those teams are spelt right, the real run needs --new-teams.");
     }
     if args.dry_run && needs_override && !plan.new.is_empty() {
@@ -101,6 +93,23 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     }
     describe::warn_if_new_devices_cannot_meet(context);
     Ok(Exit::of(plan.left_out.is_empty()))
+}
+
+fn new_teams(plan: &Plan) -> Vec<String> {
+    plan.rosters.iter().filter(|next| next.is_new).map(|next| next.team.to_string()).collect()
+}
+
+fn warn_of_unguarded(unguarded: &[String]) -> String {
+    if unguarded.is_empty() {
+        return String::new();
+    }
+    format!(
+        "WARNING: only this device and the admins above it could revoke {}: {}.\nSo that a standby admin can too, \
+         have them join with `meetsync invite --guardian STANDBY`. Once they are enrolled, `meetsync revoke-all \
+         --for-later` makes papers instead.",
+        count(unguarded.len(), "key"),
+        some(unguarded)
+    )
 }
 
 /// The new requests whose guardians cannot revoke them without their sponsor.
@@ -119,8 +128,15 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     for (done, NextRoster { team, basis, members, .. }) in plan.rosters.iter().enumerate() {
         progress.set(done as u64, plan.rosters.len() as u64);
         let (team, basis, members) = (team.clone(), Some(*basis), members.clone());
-        let request =
-            RosterRequest { team, basis, version: None, members, confirmed: Vec::new(), even_if_stale };
+        let request = RosterRequest {
+            team,
+            basis,
+            version: None,
+            members,
+            confirmed: Vec::new(),
+            even_if_not_in_force: false,
+            even_if_stale,
+        };
         rosters::signed(context, &request)?;
     }
     drop(progress);
@@ -128,18 +144,19 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     let progress = ProgressDisplay::start("Enrolling");
     for (done, entries) in plan.new.chunks(ENROLLMENTS_PER_COMMIT).enumerate() {
         progress.set((done * ENROLLMENTS_PER_COMMIT) as u64, plan.new.len() as u64);
-        let request = |PlannedEnrollment { row, consent, label, ticket }: &PlannedEnrollment| EnrollRequest {
-            consent: consent.clone(),
-            request: Some(ticket.clone()),
-            role: row.role,
-            scope: row.scope.clone(),
-            label: label.clone(),
-            allowance_mb: 0,
-            even_if_stale,
-            listed_in: row.team.clone(),
-            even_if_known: false,
-            even_if_revoked: false,
-        };
+        let request =
+            |PlannedEnrollment { row, consent, label, ticket, .. }: &PlannedEnrollment| EnrollRequest {
+                consent: consent.clone(),
+                request: Some(ticket.clone()),
+                role: row.role,
+                scope: row.scope.clone(),
+                label: label.clone(),
+                allowance_mb: 0,
+                even_if_stale,
+                listed_in: row.team.clone(),
+                even_if_known: false,
+                even_if_revoked: false,
+            };
         let signed = client.enroll_all(entries.iter().map(request).collect());
         signed.map_err(|error| describe::offer_override(context, error))?;
     }
@@ -165,9 +182,31 @@ fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn account(plan: &Plan, verb: &str, new_teams: &[String]) -> String {
+/// All that is signed for one row. A label comes last, so that it cannot displace the rest.
+fn terms(PlannedEnrollment { row, file, consent, label, .. }: &PlannedEnrollment) -> String {
+    let position = describe::asked_position(row.role, row.scope.as_ref());
+    let mut line =
+        format!("  row {}, {}: {:.16} as {position}", row.number, file.escape_debug(), consent.key);
+    line.extend(row.team.iter().map(|team| format!(", on the roster of {team}")));
+    let Guardians { keys, quorum } = &consent.guardians;
+    if !keys.is_empty() {
+        line += &format!(
+            ", revocable by any {quorum} of {}",
+            keys.iter().map(|key| format!("{key:.16}")).join(" ")
+        );
+    }
+    if let Some(label) = label {
+        let origin = if row.label.is_none() { " at its OWN REQUEST" } else { "" };
+        line += &format!(", labelled{origin} {}", describe::label(label));
+    }
+    line
+}
+
+/// The totals come last, beside the question.
+fn account_of(plan: &Plan, verb: &str) -> String {
+    let (mut lines, new_teams) = (plan.new.iter().map(terms).collect_vec(), new_teams(plan));
     let admins = plan.new.iter().filter(|entry| entry.row.role == Role::Admin).count();
-    let mut lines = vec![match plan.new.len() {
+    lines.push(match plan.new.len() {
         0 => "There is nothing new to sign.".into(),
         all => format!(
             "{verb}: the enrollments of {} and {}, and {}.",
@@ -175,9 +214,9 @@ fn account(plan: &Plan, verb: &str, new_teams: &[String]) -> String {
             count(all - admins, "device"),
             count(plan.rosters.len(), "roster")
         ),
-    }];
+    });
     if !new_teams.is_empty() {
-        lines.push(format!("New teams: {}.", some(new_teams)));
+        lines.push(format!("New teams: {}.", some(&new_teams)));
     }
     if !plan.done.is_empty() {
         lines.push(format!("Enrolled already: {}.", count(plan.done.len(), "key")));

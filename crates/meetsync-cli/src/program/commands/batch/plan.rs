@@ -20,6 +20,9 @@ use crate::failure::{Failure, Result};
 use crate::input;
 use crate::output::ProgressDisplay;
 
+/// What may follow a row's `request` in a file's name. Any other ending is a part of the name, as in `ana.perez`.
+const EXTENSIONS: [&str; 5] = ["txt", "png", "jpg", "jpeg", "request"];
+
 #[derive(Default)]
 pub struct Plan {
     pub new: Vec<PlannedEnrollment>,
@@ -31,8 +34,11 @@ pub struct Plan {
     pub rosters: Vec<NextRoster>,
 }
 
+#[derive(Clone)]
 pub struct PlannedEnrollment {
     pub row: SheetRow,
+    /// The name of the request's file.
+    pub file: String,
     pub consent: Consent,
     /// The row's, or else the one in the request.
     pub label: Option<Label>,
@@ -40,7 +46,7 @@ pub struct PlannedEnrollment {
     pub ticket: String,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct LeftOut {
     pub row: usize,
     pub request: String,
@@ -56,11 +62,20 @@ pub struct NextRoster {
 }
 
 impl Plan {
-    pub fn make(context: &Context, folder: &Path, rows: Vec<SheetRow>) -> Result<Self> {
+    /// Reads the files, and takes every sound request for a new one.
+    pub fn read(context: &Context, folder: &Path, rows: Vec<SheetRow>) -> Result<Self> {
         let status = context.client()?.status()?.device;
         check_reach(context, status.key, &rows)?;
         let mut plan = Self::default();
-        let entries = plan.read_requests(folder, rows, status.network, status.key)?;
+        plan.new = plan.read_requests(folder, rows, status.network, status.key)?;
+        Ok(plan)
+    }
+
+    /// What is left of a plan that was [read](Self::read), given the facts that are held now.
+    pub fn review(&self, context: &Context) -> Result<Self> {
+        let (status, entries) = (context.client()?.status()?.device, self.new.clone());
+        let mut plan =
+            Self { left_out: self.left_out.clone(), unlisted: self.unlisted.clone(), ..Self::default() };
         let keys = entries.iter().map(|entry| entry.consent.key).collect_vec();
         let known = context.client()?.summaries(&keys)?;
         let reviews = context
@@ -112,7 +127,11 @@ impl Plan {
             .at(folder)?;
         // A Mac writes the accents in a file's name otherwise than a spreadsheet does.
         let names = |path: &PathBuf| {
-            [path.file_name(), path.file_stem()].map(|name| Some(name?.to_str()?.nfc().collect::<String>()))
+            let has_extension = path
+                .extension()
+                .is_some_and(|end| EXTENSIONS.iter().any(|known| end.eq_ignore_ascii_case(known)));
+            [path.file_name(), path.file_stem().filter(|_| has_extension)]
+                .map(|name| Some(name?.to_str()?.nfc().collect::<String>()))
         };
         let by_name = files
             .iter()
@@ -127,12 +146,13 @@ impl Plan {
             paths.iter().for_each(|path| _ = unlisted.remove(path));
             let read = match paths {
                 [] => Err(Failure::usage("its request has not come yet")),
-                [path] => read_request(path, &row, network, own),
+                [path] => read_request(path, &row, network, own).map(|whole| (name_of(path), whole)),
                 _ => Err(Failure::usage("several files have that name")),
             };
             match read {
-                Ok(whole) => {
+                Ok((file, whole)) => {
                     entries.push(PlannedEnrollment {
+                        file,
                         consent: whole.request.consent.clone(),
                         label: row.label.clone().or(whole.label.clone()),
                         ticket: whole.to_text(),
@@ -142,8 +162,7 @@ impl Plan {
                 Err(why) => self.leave_out(&row, why.to_string()),
             }
         }
-        self.unlisted =
-            unlisted.iter().filter_map(|path| Some(path.file_name()?.to_string_lossy().into())).collect();
+        self.unlisted = unlisted.into_iter().map(|path| name_of(path)).collect();
 
         // Which of them is the copy cannot be told.
         let uses = entries.iter().map(|entry| entry.consent.key).counts();
@@ -161,6 +180,10 @@ impl Plan {
     fn leave_out(&mut self, row: &SheetRow, why: String) {
         self.left_out.push(LeftOut { row: row.number, request: row.request.clone(), why });
     }
+}
+
+fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into()
 }
 
 fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Result<WholeRequest> {

@@ -9,13 +9,15 @@ use itertools::Itertools;
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::text;
 
-use super::cells::{self, BadQuote, Row};
+use super::cells::{self, BadQuote, LINE_BREAKS, Row};
 use crate::failure::{Failure, Result};
 use crate::input;
+use crate::output::Output;
 
 /// Where a comma is the decimal sign, spreadsheets write semicolons. Cells that are copied out of one have tabs.
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
 const BAD_QUOTE: &str = "a quote is not closed, or is out of place; put quotes around the whole cell, and double each quote inside it";
+const SWALLOWED: &str = "a cell has a line break, and the line after it looks like a row, which would not be read; remove the quotes or ditto marks that join them, or the line break";
 const MISTAKES_SHOWN: usize = 20;
 
 type Columns = &'static [&'static str];
@@ -23,11 +25,41 @@ type Columns = &'static [&'static str];
 /// Other columns are the organisation's own, and are passed over.
 pub struct Sheet<T> {
     pub rows: Vec<T>,
-    /// Rows of one cell may stand above the columns' names.
-    pub has_title: bool,
-    pub other_columns: Vec<String>,
+    pub unread: Unread,
     /// The headings above cells that are not empty, as they are written.
     pub filled_columns: Vec<String>,
+}
+
+/// All of a sheet that was passed over.
+#[derive(Default)]
+pub struct Unread {
+    /// Rows of one cell may stand above the columns' names.
+    pub title_rows: Vec<usize>,
+    pub columns: Vec<String>,
+    /// What those rows and columns hold, and the columns' names.
+    pub cells: Vec<UnreadCell>,
+}
+
+pub struct UnreadCell {
+    pub row: usize,
+    /// `None` above the first row that is read.
+    pub column: Option<String>,
+    pub text: String,
+    /// Whether its row has one.
+    pub has_line_break: bool,
+}
+
+impl Unread {
+    pub fn tell(&self, output: Output) {
+        if !self.title_rows.is_empty() {
+            let rows = self.title_rows.iter().map(|row| format!("row {row}")).collect_vec();
+            output
+                .advise(&format!("The rows above the columns' names are not read: {}.", super::some(&rows)));
+        }
+        if !self.columns.is_empty() {
+            output.advise(&format!("These columns are not read: {}.", super::some(&self.columns)));
+        }
+    }
 }
 
 /// The sheet must have the first of `columns`. `parse` gets each row's number and its cells that are not empty, and
@@ -38,10 +70,9 @@ pub fn read<T>(
     mut parse: impl FnMut(usize, &HashMap<&str, &str>) -> Result<Result<T, String>>,
 ) -> Result<Sheet<T>> {
     let bad = |why: &str| Failure::Usage(format!("{} is no sheet: {why}", path.display()));
-    let text = text::decode(&input::bytes_in(File::open(path).at(path)?, path)?);
-    if text.contains(['\0', char::REPLACEMENT_CHARACTER]) {
-        return Err(bad("it is not text in UTF-8; save it as CSV in UTF-8"));
-    }
+    let text = text::decode_exactly(&input::bytes_in(File::open(path).at(path)?, path)?)
+        .filter(|text| !text.contains('\0'))
+        .ok_or_else(|| bad("it is not text in UTF-8; save it as CSV in UTF-8"))?;
     let (separator, header) = find_header(&text, columns).ok_or_else(|| {
         bad(&format!("no row names the column `{}`. Separate the columns by commas, semicolons or tabs, and close each quote", columns[0]))
     })?;
@@ -56,22 +87,36 @@ pub fn read<T>(
         )));
     }
 
-    let (mut rows, mut mistakes, mut has_title) = (Vec::new(), Vec::new(), false);
+    let (mut rows, mut mistakes, mut unread) = (Vec::new(), Vec::new(), Unread::default());
     let mut filled = HashSet::new();
+    let other_column = |place: usize| match heads.get(place)?.as_str() {
+        "" => Some(format!("column {} (no name)", place + 1)),
+        name => (!columns.contains(&name)).then(|| name.to_owned()),
+    };
     for row in cells::rows(&text, separator) {
-        let Ok(Row { number, cells }) =
+        let Ok(Row { number, cells, has_line_break, looks_like_several }) =
             row.map_err(|BadQuote(number)| mistakes.push((number, BAD_QUOTE.into())))
         else {
             break;
         };
+        for (place, text) in cells.iter().enumerate().filter(|(_, text)| !text.is_empty()) {
+            let column = other_column(place);
+            if number < header.number || column.is_some() {
+                let column = column.filter(|_| number > header.number);
+                unread.cells.push(UnreadCell { row: number, column, text: text.clone(), has_line_break });
+            }
+        }
         if number < header.number {
-            has_title = true;
+            unread.title_rows.push(number);
             if cells.iter().filter(|cell| !cell.is_empty()).count() > 1 || heads.len() == 1 {
                 mistakes.push((number, format!("it is above the columns' names, in row {}", header.number)));
             }
-        } else if number > header.number {
+        } else if number == header.number {
+            mistakes.extend(looks_like_several.then(|| (number, SWALLOWED.into())));
+        } else {
             filled.extend(cells.iter().positions(|cell| !cell.is_empty()));
-            let cells = by_column(&heads, &cells, separator, columns);
+            let cells = by_column(&heads, &cells, separator, columns)
+                .and_then(|cells| if looks_like_several { Err(SWALLOWED.into()) } else { Ok(cells) });
             match cells.map_or_else(|why| Ok(Err(why)), |cells| parse(number, &cells))? {
                 Err(why) => mistakes.push((number, why)),
                 Ok(row) => rows.push(row),
@@ -81,11 +126,9 @@ pub fn read<T>(
     refuse(&mistakes)?;
     let filled_columns =
         filled.iter().sorted().filter_map(|place| header.cells.get(*place)).cloned().collect();
-    let others = heads.into_iter().enumerate().filter_map(|(place, head)| match head.as_str() {
-        "" => filled.contains(&place).then(|| format!("column {} (no name)", place + 1)),
-        name => (!columns.contains(&name)).then_some(head),
-    });
-    Ok(Sheet { rows, has_title, other_columns: others.collect(), filled_columns })
+    let named = (0..heads.len()).filter(|place| !heads[*place].is_empty() || filled.contains(place));
+    unread.columns = named.filter_map(other_column).collect();
+    Ok(Sheet { rows, unread, filled_columns })
 }
 
 /// A heading that is one slip away from a column that the sheet lacks, or contains it, and that column. `key` is part of
@@ -127,7 +170,7 @@ fn by_column<'a>(
     }
     let filled = heads.iter().zip(cells).filter(|(_, cell)| !cell.is_empty());
     let named: HashMap<_, _> = filled.map(|(head, cell)| (head.as_str(), cell.as_str())).collect();
-    match columns.iter().find(|column| named.get(*column).is_some_and(|cell| cell.contains(['\n', '\r']))) {
+    match columns.iter().find(|column| named.get(*column).is_some_and(|cell| cell.contains(LINE_BREAKS))) {
         Some(column) => Err(format!("the {column} has a line break; remove it, or close its quote")),
         None => Ok(named),
     }

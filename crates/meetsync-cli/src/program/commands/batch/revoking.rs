@@ -1,6 +1,6 @@
 //! Revoking the keys in a spreadsheet, now or on paper for later.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -13,9 +13,11 @@ use meetsync_cli::Client;
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
-use super::{count, reader};
+use super::count;
+use super::reader::{self, Sheet, UnreadCell};
 use crate::args::RevokeAll;
-use crate::commands::{Context, KeyNames, revoking};
+use crate::commands::questions::{self, AskAnew, Question};
+use crate::commands::{Context, KeyNames, listing, revoking};
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, ProgressDisplay};
 
@@ -36,22 +38,15 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
             .insert(key, number)
             .map_or(Ok(key), |earlier| Err(format!("row {earlier} names the same key"))))
     })?;
+    reader::refuse(&unread_keys(&mut client, &sheet)?)?;
     if sheet.rows.is_empty() {
         return Err(Failure::usage(
             "nothing was signed, since the sheet has no row below the columns' names",
         ));
     }
-    let held = client.plan_revocations(sheet.rows.clone())?;
-    let plan = &held.shown;
-    let unknown = plan.left_out.iter().filter(|one| one.why == BatchObstacle::Unknown);
-    reader::refuse(
-        &unknown.filter_map(|one| Some((*row_of.get(&one.key)?, one.why.to_string()))).collect_vec(),
-    )?;
+    sheet.unread.tell(context.output);
 
     let names = context.names();
-    let left_out = plan.left_out.iter().map(|one| &one.key);
-    names.look_up(&plan.to_revoke.iter().chain(left_out).chain(&plan.later_keys.keys).copied().collect_vec());
-    let account = |verb| account(&names, plan, &row_of, verb);
     let (would, to_do, done, question) = match args.for_later {
         None => ("Would revoke", "To revoke", "Revoked", "Revoke them? It cannot be undone."),
         Some(_) => (
@@ -61,11 +56,28 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
             "Make papers with which anyone can revoke them? They cannot be withdrawn.",
         ),
     };
+    let held = questions::agree(context, args.yes || args.dry_run, AskAnew::Once, || {
+        let held = client.plan_revocations(sheet.rows.clone())?;
+        let plan = &held.shown;
+        let unknown = plan.left_out.iter().filter(|one| one.why == BatchObstacle::Unknown);
+        reader::refuse(
+            &unknown.filter_map(|one| Some((*row_of.get(&one.key)?, one.why.to_string()))).collect_vec(),
+        )?;
+        let left_out = plan.left_out.iter().map(|one| &one.key);
+        names.look_up(
+            &plan.to_revoke.iter().chain(left_out).chain(&plan.later_keys.keys).copied().collect_vec(),
+        );
+        if plan.to_revoke.is_empty() {
+            return Ok(Question::needless(held));
+        }
+        // The result says anew what it has to of other keys.
+        let gist = format!("{:?}", plan.to_revoke);
+        let text = format!("{}\n{question}", account(&names, plan, &row_of, to_do));
+        Ok(Question { gist, ..Question::new(held, text) })
+    })?;
+    let plan = &held.shown;
     let signs = !args.dry_run && !plan.to_revoke.is_empty();
     if signs {
-        if !args.yes {
-            context.output.confirm(&format!("{}\n{question}", account(to_do)))?;
-        }
         let _progress = ProgressDisplay::start("Signing the revocations");
         match &args.for_later {
             Some(folder) => write_papers(&mut client, plan, &row_of, folder)?,
@@ -76,9 +88,13 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
             })?),
         }
     }
-    let value =
-        json!({ "dry_run": args.dry_run, "revoked": signs && args.for_later.is_none(), "plan": held });
-    context.output.result(&value, &account(if args.dry_run { would } else { done }))?;
+    let value = json!({
+        "dry_run": args.dry_run, "revoked": signs && args.for_later.is_none(), "plan": held,
+        "unread_rows": sheet.unread.title_rows, "unread_columns": sheet.unread.columns,
+    });
+    context
+        .output
+        .result(&value, &account(&names, plan, &row_of, if args.dry_run { would } else { done }))?;
     if signs {
         context.output.advise(&match &args.for_later {
             Some(folder) => format!(
@@ -92,6 +108,32 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
         });
     }
     Ok(Exit::of(plan.left_out.is_empty()))
+}
+
+/// A mistake for each key that the sheet has outside the column `key`, and that would so stay unrevoked.
+fn unread_keys(client: &mut Client, sheet: &Sheet<Key>) -> Result<Vec<(usize, String)>> {
+    let read: BTreeSet<_> = sheet.rows.iter().map(Key::to_string).collect();
+    let is_read =
+        |digits: &String| read.range(digits.clone()..).next().is_some_and(|key| key.starts_with(digits));
+    let mut mistakes = Vec::new();
+    for UnreadCell { row, column, text, has_line_break } in &sheet.unread.cells {
+        // These name sponsors, and a thief can choose a label or a team's name that has a key in it.
+        if !has_line_break && column.as_deref().is_some_and(listing::is_a_column) {
+            continue;
+        }
+        let runs = text.split(|c: char| !c.is_ascii_hexdigit()).filter(|run| run.len() >= MIN_DIGITS);
+        for digits in runs.map(str::to_ascii_lowercase).filter(|digits| !is_read(digits)) {
+            let place = match column {
+                None => "above the rows that are read".into(),
+                // A serial number can look the same.
+                Some(_) if digits.len() < 64 && client.keys(&digits)?.is_empty() => continue,
+                Some(column) => format!("in {column:?}, which is not read"),
+            };
+            let cure = "give it a row of its own in the column `key`, or delete it";
+            mistakes.push((*row, format!("the key {digits:.16} is {place}; {cure}")));
+        }
+    }
+    Ok(mistakes)
 }
 
 /// The key that a cell means, or the mistake in it.

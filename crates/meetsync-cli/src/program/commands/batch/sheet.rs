@@ -16,6 +16,7 @@ const COLUMNS: [&str; 6] = ["request", "label", "team", "role", "scope", "key"];
 const WORDS_FOR_AN_END: [&str; 10] =
     ["until", "till", "end", "ends", "valid", "validity", "deadline", "duration", "lifetime", "ttl"];
 
+#[derive(Clone)]
 pub struct SheetRow {
     /// As the spreadsheet numbers it.
     pub number: usize,

@@ -73,7 +73,8 @@ pub async fn raise_allowance(State(node): Shared, Json(request): Json<AllowanceR
     responses((status = OK, body = FactView))
 )]
 pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> Reply {
-    let RosterRequest { team, basis, version, members, confirmed, even_if_stale } = request;
+    let RosterRequest { team, basis, version, members, confirmed, even_if_not_in_force, even_if_stale } =
+        request;
     if basis.is_none() && !confirmed.is_empty() {
         return Err(
             bad_request("body", "to confirm keys, give the basis of the roster that was shown").into()
@@ -81,11 +82,13 @@ pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> 
     }
     answer(node, move |node| {
         let (device, when_stale) = (&node.device, when_stale(even_if_stale));
-        Ok(FactView::from(match basis {
-            Some(basis) => {
+        Ok(FactView::from(match (basis, version.filter(|_| even_if_not_in_force)) {
+            (_, Some(version)) => device
+                .sign_roster_even_if_not_in_force(team, basis, version, members, &confirmed, when_stale)?,
+            (Some(basis), None) => {
                 device.edit_roster_confirming(team, basis, version, members, &confirmed, when_stale)?
             }
-            None => device.sign_roster(team, version, members, when_stale)?,
+            (None, None) => device.sign_roster(team, version, members, when_stale)?,
         }))
     })
     .await
