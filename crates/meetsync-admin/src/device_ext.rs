@@ -20,6 +20,11 @@ pub trait DeviceExt: Borrow<Device> {
         Inspector::of(self.borrow())
     }
 
+    /// Fails if the store cannot be used. Unlike [`Self::inspect`], it waits for no commit.
+    fn check_usable(&self) -> Result<(), Error> {
+        self.borrow().stored_trust().map(drop)
+    }
+
     /// Why the lists and views of `scope` may lack what another device would show. Ask before reading them, since the
     /// device may catch up meanwhile.
     fn gap(&self, scope: &Scope) -> Result<Option<Gap>, Error> {

@@ -80,6 +80,9 @@ pub enum Event {
         why: Staleness,
     },
     /// The device answers the privileged requests whose grounds it has agreed on.
+    ///
+    /// This event, or `Stale`, also comes again when [`Device::must_disconnect`] may have changed with no other event:
+    /// the disk has declined a revocation, or the device has caught up.
     Fresh {
         /// How long that lasts without another meeting.
         for_seconds: u64,
@@ -130,6 +133,8 @@ struct Reported {
     warned_of: Vec<Key>,
     disk_full: bool,
     damaged: bool,
+    /// A hash of the keys whose revocations the store lacks, and whether it has caught up.
+    beside_log: (Option<[u8; 32]>, bool),
     /// The revocations that were reported ahead of their commit, until the log has been read up to there.
     ahead: Vec<FactId>,
 }
@@ -188,7 +193,7 @@ impl Watcher {
         // Read the freshness first, so that `Fresh` never comes before the revocations of the meeting that
         // caused it.
         let freshness = self.device.freshness()?;
-        let trust = self.device.trust()?;
+        let trust = self.device.read()?;
         let view = trust.view();
         let (mut events, next) = match self.place {
             Some((generation, at)) if generation == view.generation() => {
@@ -215,6 +220,10 @@ impl Watcher {
         }
         self.reported.note_allowances(warnings, &mut events);
         events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
+        let beside_log = (trust.lacked_keys_hash(), self.device.store().is_caught_up());
+        if std::mem::replace(&mut self.reported.beside_log, beside_log) != beside_log {
+            self.reported.staleness = None;
+        }
         if !is_behind || freshness.is_err() {
             events.extend(self.reported.note_freshness(&freshness));
         }

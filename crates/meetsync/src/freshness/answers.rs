@@ -113,6 +113,7 @@ impl AnswerContext<'_> {
         let declined = top.map(|key| Staleness::RevocationDeclined { key: *key });
         let unconfirmed = |key: &Key| Staleness::Unconfirmed { branch: *key };
         Ok(declined
+            .or(self.news_held_up())
             .or(self.unconfirmed_keys.first().map(unconfirmed))
             .or(self.support_for_all_kept()?.err())
             .or(self.awaited(|fact| Ok(!fact.is_lasting() && !fact.is_outdated(&self.trust)?))?)
@@ -143,8 +144,13 @@ impl AnswerContext<'_> {
         Ok(())
     }
 
+    fn news_held_up(&self) -> Option<Staleness> {
+        self.is_news_held_up.then_some(Staleness::NoRoom { subtree: None })
+    }
+
     /// The one function that says yes. Only a no that rests on a revocation is given without it.
     fn answer<T>(&self, value: T, support: Support) -> Result<Answer<T>, NoAnswer> {
+        let support = self.news_held_up().map_or(support, Err);
         let agreement = self.agreements.get(support.map_err(NoAnswer::Stale)?);
         let rests_on = agreement.and_then(|agreement| Some((*agreement.witness.last()?, agreement.as_of)));
         let (witness, as_of) = rests_on.ok_or(NoAnswer::Stale(Staleness::JustStarted))?;

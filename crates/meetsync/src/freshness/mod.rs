@@ -66,6 +66,8 @@ pub(crate) struct AnswerContext<'a> {
     pub has_lost_past: bool,
     /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
     pub is_only_briefed: bool,
+    /// A disk hangs while something arrives, which may be any revocation or roster.
+    pub is_news_held_up: bool,
 }
 
 /// The index of the oldest agreement that an answer rests on, or why the agreements do not suffice.

@@ -183,7 +183,7 @@ fn no_recent_news(seconds: &Option<u64>) -> String {
 fn no_room(subtree: &Option<Key>) -> String {
     let Some(key) = subtree else {
         return "its disk is too full to take a fact that could change this answer; free some space. If it shows room, it \
-                has failed or is over a quota: mend that, and then meet a peer".into();
+                has failed, hangs or is over a quota: mend that, and then meet a peer".into();
     };
     format!(
         "the subtree of {key:.8} has no room for a fact that could change this answer; have its sponsor raise its \

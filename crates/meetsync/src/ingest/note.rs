@@ -10,6 +10,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 
@@ -155,8 +156,14 @@ fn destroy(disk: &dyn Disk) -> bool {
 impl Ledger {
     /// To be called before the device can learn anything that may end or narrow an answer.
     pub(crate) fn begin_intake(&self) {
+        self.open_intakes.fetch_add(1, Ordering::SeqCst);
         self.note.iter().for_each(Note::begin);
         self.remove_note();
+    }
+
+    /// Whether something may be arriving that has not had its effect yet.
+    pub(crate) fn is_taking_in(&self) -> bool {
+        self.open_intakes.load(Ordering::SeqCst) > 0
     }
 
     pub(crate) fn remove_note(&self) {
@@ -181,6 +188,7 @@ impl Ledger {
 
     /// To be called once all that it has learnt has had its effect, also on the agreements.
     pub(crate) fn end_intake(&self) {
+        self.open_intakes.fetch_sub(1, Ordering::SeqCst);
         if self.note.as_ref().is_some_and(Note::end) {
             self.store().notify();
         }

@@ -70,7 +70,7 @@ pub fn work(node: &Node) -> Result<(), meetsync::Error> {
 /// A store that could not be checked against the second copy answers nothing, so that check is retried at
 /// once instead of on the timer.
 pub fn retry_if_unusable(node: &Node) -> Result<(), meetsync::Error> {
-    while matches!(node.device.inspect(), Err(meetsync::Error::Disk(DiskError::Io(_))))
+    while matches!(node.device.check_usable(), Err(meetsync::Error::Disk(DiskError::Io(_))))
         && node.device.maintain()?
     {}
     Ok(())

@@ -106,6 +106,7 @@ impl<'d> Settled<'d> {
             unconfirmed_keys: self.unconfirmed_keys.clone(),
             suspects: Vec::new(),
             is_only_briefed: !self.was_caught_up,
+            is_news_held_up: device.0.ledger.is_taking_in() && device.0.disk_watch.does_any_hang(),
             has_lost_past: matches!(self.independent_witness, IndependentWitness::AwaitedOnSnapshot(_)),
         };
         if self.independent_witness != IndependentWitness::Had {

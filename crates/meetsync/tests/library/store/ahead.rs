@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Event, Outcome, Platform, Side};
+use meetsync::{AccessError, Denial, Device, Error, Event, Need, Outcome, Platform, Side, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, roots};
@@ -193,4 +193,26 @@ fn it_stays_in_force_if_the_disks_fail_before_its_commit() {
     depot.disks.iter().for_each(|disk| disk.stop_failing());
     maintain(&depot.device);
     assert!(is_revoked(&depot.device, &depot.tablet) && is_revoked(&depot.after_power_cut(), &depot.tablet));
+}
+
+#[test]
+fn its_key_is_denied_as_revoked_and_a_live_keys_connection_waits_for_nothing() {
+    let depot = Depot::new();
+    depot.held_up(&depot.admin.revoke(&depot.tablet), || {
+        let denial = depot.device.check_access(&depot.tablet.key(), &"a".parse().unwrap(), Need::Member);
+        assert!(matches!(denial, Err(AccessError::Denied(Denial::Revoked))), "{denial:?}");
+        let other = depot.other.key();
+        let asked = depot.begun(move |device| device.must_disconnect(&other).unwrap());
+        assert!(asked.is_finished() && !asked.join().unwrap());
+    });
+}
+
+#[test]
+fn a_device_whose_own_revocation_is_ahead_says_yes_to_nobody() {
+    let depot = Depot::new();
+    let other = depot.peer.key();
+    assert!(depot.device.is_trusted(&other).unwrap());
+    let asked =
+        depot.held_up(&depot.root.revoke(&depot.root), || depot.begun(move |it| it.is_trusted(&other)));
+    assert!(matches!(asked.join().unwrap(), Err(Error::Stale(Staleness::Excluded))));
 }
