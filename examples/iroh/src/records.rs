@@ -21,6 +21,8 @@ use tokio::time::{sleep, timeout};
 /// iroh-docs does not call again after a refusal, which may have been for a staleness that has passed.
 const CALL_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_DOWNLOAD: Duration = Duration::from_secs(30);
+/// An entry of iroh-docs deletes those whose keys begin with its own. So each key ends with a character that no name has.
+const END_OF_NAME: char = '=';
 
 pub struct Records {
     router: Router,
@@ -50,7 +52,7 @@ impl Records {
     }
 
     pub async fn set(&self, name: &str, text: &str) -> Result<()> {
-        self.document.set_bytes(self.author, name.to_owned(), text.to_owned()).await.map(drop)
+        self.document.set_bytes(self.author, format!("{name}{END_OF_NAME}"), text.to_owned()).await.map(drop)
     }
 
     pub async fn keep_calling(&self, peers: &[EndpointAddr]) -> Result<()> {
@@ -84,7 +86,9 @@ impl Records {
                     && let Ok(text) = self.blobs.get_bytes(entry.content_hash()).await
                 {
                     let [name, text] = [entry.key(), &text].map(String::from_utf8_lossy);
-                    crate::print(json!({"event": "record", "name": name, "text": text}));
+                    crate::print(
+                        json!({"event": "record", "name": name.trim_end_matches(END_OF_NAME), "text": text}),
+                    );
                     printed.insert((entry.id().clone(), entry.timestamp()));
                 }
             }

@@ -95,6 +95,17 @@ class TeamRecords(ProcessTest):
         alone = App(self.ben)
         self.wait(lambda: alone.records() == ben.records())
 
+    def test_a_record_leaves_those_alone_whose_names_begin_with_its_own(self):
+        ana, ben, _ = self.start_in_sync()
+        for name in "bed10", "bed11", "bed1":
+            ana.set(name, "taken")
+            self.wait(lambda name=name: name in ben.records())
+        for app in ana, ben:
+            app.process.stdin.close()
+            self.assertEqual(app.process.wait(GIVE_UP_SECONDS), 0)
+        alone = App(self.ben)
+        self.wait(lambda: alone.records() == ben.records())
+
     def test_a_trusted_key_that_is_not_on_the_roster_is_refused(self):
         self.sign_roster(self.ana, self.ben)
         self.serve(*self.devices)
