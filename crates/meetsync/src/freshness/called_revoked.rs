@@ -93,6 +93,17 @@ impl CalledRevoked {
         }
     }
 
+    /// Whether it stands for `key`, which has these live `grants`. A revocation ends a key under all its sponsors.
+    pub fn is_about(&self, key: &Key, grants: &[Grant]) -> bool {
+        let is_below = |above| grants.iter().any(|grant| keys_below(above, grant).any(|it| it == *key));
+        match self {
+            Self::Known(subtree) => subtree.last() == Some(key),
+            Self::Unread { peer, name } => key.0.starts_with(name) && is_below(peer),
+            Self::Below(above) | Self::WhileMeeting { above, .. } => is_below(above),
+            Self::Children { .. } => grants.iter().any(|grant| self.key_on(grant) == Some(*key)),
+        }
+    }
+
     /// The key, while it is still trusted there.
     pub fn live_key(&self, trust: &Trust) -> Result<Option<Key>> {
         match self {

@@ -57,19 +57,30 @@ impl AnswerContext<'_> {
             Ok(_) | Err(Staleness::NotAgreed { .. }) if is_unkept => self.support_by_whole_witness(grant)?,
             support => support,
         };
-        let support = self.unless_called_revoked(grant, support);
+        let support = self.unless_called_revoked(grant, support)?;
         let support = self.with_independent_witness(grant, self.with_chain_shown(&grant.id, support)?)?;
         let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }
 
     /// Takes `support` away if it is older than an admin's report that a key down to `grant` is revoked.
-    fn unless_called_revoked(&self, grant: &Grant, support: Support) -> Support {
-        let index = support?;
-        match self.called_revoked_since(index).find_map(|called| called.key_on(grant)) {
-            subtree @ Some(_) => Err(Staleness::NotAgreed { subtree }),
-            None => Ok(index),
+    fn unless_called_revoked(&self, grant: &Grant, support: Support) -> crate::store::Result<Support> {
+        let Ok(index) = support else { return Ok(support) };
+        let reports = self.called_revoked_since(index).collect_vec();
+        if reports.is_empty() {
+            return Ok(support);
         }
+        if let subtree @ Some(_) = reports.iter().find_map(|called| called.key_on(grant)) {
+            return Ok(Err(Staleness::NotAgreed { subtree }));
+        }
+        // The report may have come through another of the key's sponsors. No sponsor can revoke a root.
+        for key in grant.subtree().iter().filter(|key| !self.trust.view().roots().contains(key)) {
+            let grants = self.trust.live_grants(key)?;
+            if reports.iter().any(|called| called.is_about(key, &grants)) {
+                return Ok(Err(Staleness::NotAgreed { subtree: Some(*key) }));
+            }
+        }
+        Ok(support)
     }
 
     fn called_revoked_since(&self, index: usize) -> impl Iterator<Item = &CalledRevoked> {

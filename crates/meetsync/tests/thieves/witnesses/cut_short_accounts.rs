@@ -85,6 +85,39 @@ fn a_few_keys_below_the_carrier_get_no_yes_while_they_wait_behind_other_teams_re
 }
 
 #[test]
+fn a_reported_key_gets_no_yes_through_a_second_sponsor_above_it() {
+    // Few enough to be named, and so many that only their sponsor is.
+    for count in [200, 1000] {
+        let net = Network::new();
+        let [coordinator, deputy] = [(); 2].map(|()| net.admin(&net.root, "east"));
+        let admin = net.admin(&coordinator, "east/clinic");
+        let again = net.enroll_again(&deputy, &admin, Role::Admin);
+        let (stolen, enrollments, revocations) = revoked(&net, [&admin, &coordinator], Role::Device, count);
+        let mut known = [&coordinator, &deputy, &admin, &again].map(Member::enrollment).to_vec();
+        known.extend(enrollments);
+        known.extend(stolen.iter().map(|it| net.enroll_again(&again, it, Role::Device).enrollment()));
+        both_ways(|order| {
+            let carrier = device(&net, &coordinator, &[&known[..], &revocations].concat());
+            let gate = gate_with(&net, &known);
+            net.meet_at(SLOW, order([&carrier, &gate]), 3.0, || false);
+            assert!(stolen.iter().filter(|key| !is_revoked(&gate, key)).count() > 50);
+            stolen.iter().for_each(|key| assert_no_yes(&gate, key));
+            assert!(says_yes(&gate, &deputy) && net.teams.iter().flatten().all(|it| says_yes(&gate, it)));
+        });
+    }
+}
+
+#[test]
+fn a_root_that_has_consented_to_a_thief_cannot_be_reported_by_her() {
+    let net = Network::new();
+    let thief = &net.teams[4][0];
+    let gate = gate_with(&net, &[net.enroll_again(thief, &net.root, Role::Device).enrollment()]);
+    tell(thief, &gate, vec![vec![digest(&[thief], false)]]);
+    assert_no_yes(&gate, &net.teams[4][1]);
+    assert!(net.teams[..4].iter().flatten().all(|member| says_yes(&gate, member)));
+}
+
+#[test]
 fn a_thiefs_flood_stops_no_answer_below_a_carrier_whose_many_revocations_the_gate_holds() {
     let net = Network::new();
     let [admin, thief] = [0, 4].map(|team| &net.teams[team][0]);
