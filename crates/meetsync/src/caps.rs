@@ -141,6 +141,17 @@ pub struct Caps {
     pub heads_per_page: usize,
     /// How many teams an agreement names whose heads have not arrived. With more, the pages with the most do not count.
     pub lacking_heads: usize,
+    /// The last turn of a head within its subtree's even share, which is of a list of 2^(this + 1) heads. Pages with a later
+    /// turn go last.
+    pub last_turn_within_share: u64,
+    /// A thief can make every page of its own differ by one head. So beyond their first bytes, the lists of later pages
+    /// may take only this percentage of the bytes of facts that have crossed, until nothing else is left.
+    pub first_list_bytes: u64,
+    pub list_bytes_percent: u64,
+    /// If a sketch of the heads would need more cells, whole pages are listed.
+    pub head_sketch_cells: usize,
+    /// How many of the latest removals each side names with the first answers. Earlier ones cross with the heads or the search.
+    pub named_removals: usize,
 
     // Moving facts.
     /// How many facts wait to be sent. Further requests are not served, and the peer asks again.
@@ -282,6 +293,11 @@ impl Default for Caps {
             unlisted_subtrees: 32,
             heads_per_page: 128,
             lacking_heads: 256,
+            last_turn_within_share: 14,
+            first_list_bytes: 8 << 10,
+            list_bytes_percent: 50,
+            head_sketch_cells: 2048,
+            named_removals: 48,
             queued_facts: 8192,
             queued_bytes: 6 << 20,
             remembered_items: 7168,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::{Allowances, Fault, Outcome, Report};
+use meetsync::{Allowances, Fault, Obstacle, Outcome, Report};
 use meetsync_testkit::Model;
 
 use super::fullness::{Level, set_allowance};
@@ -116,7 +116,7 @@ impl Encounter {
         self.0[1 - side].has_peer_had_trouble.set(record.may_doubt_a_key());
         met.last_call.set(record.time.now());
         met.blames_disk.set(report.fault == Some(Fault::Disk));
-        let has_declined = report.reason.as_ref().is_some_and(|why| why.starts_with("facts were declined"));
+        let has_declined = matches!(report.obstacle, Some(Obstacle::Disk | Obstacle::Allowance));
         let is_own_disk = met.blames_disk.get() && !met.has_peer_had_trouble.get();
         if has_declined && is_own_disk && met.is_honest && !record.terms.is_strained && record.harms == 0 {
             record.declined_in(met);

@@ -121,6 +121,11 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             streaming_window in 0..=1,
             streamed_slice in 1..=8,
             streamed_spans in 1..=16,
+            last_turn_within_share in 1..=4,
+            first_list_bytes in 1..=100,
+            list_bytes_percent in 1..=8,
+            head_sketch_cells in 1..=32,
+            named_removals in 1..=4,
         }
     }
 }

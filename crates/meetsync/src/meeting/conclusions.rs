@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::exchange::Exchange;
-use super::{Agreement, Host, Meeting, MeetingFindings, Outcome, Report, SharedRevocations};
+use super::heads::Remainder;
+use super::{Agreement, Host, Meeting, MeetingFindings, Obstacle, Outcome, Report, SharedRevocations};
 use crate::fact::Role;
 use crate::store::address::{self, Tier};
 use crate::store::{Generation, Position, Subtree};
@@ -24,6 +25,25 @@ impl Meeting {
     pub(crate) fn has_agreed_on_revoked_members(&self) -> bool {
         let all = Tier::of_marker(Role::Device).span();
         self.common.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
+    }
+}
+
+impl Exchange {
+    /// Writes why a meeting that has run to its end is not complete.
+    pub fn explain(&self, report: &mut Report) {
+        let (remainder, obstacle) = (self.heads().remainder(), self.progress().obstacle());
+        let is_reconciled = matches!(obstacle, None | Some(Obstacle::KeepsLess | Obstacle::PeerKeepsLess));
+        let (obstacle, exception) = match remainder {
+            _ if !is_reconciled => (obstacle, ""),
+            Remainder { open, .. } if !open.is_empty() => (Some(Obstacle::RostersLeft), ""),
+            Remainder { out_of_reach, .. } if !out_of_reach.is_empty() => (
+                obstacle,
+                ", except other scopes' rosters in subtrees that one side cannot list or has no room for",
+            ),
+            _ => (obstacle, ""),
+        };
+        report.reason = obstacle.map(|obstacle| format!("{obstacle}{exception}"));
+        (report.obstacle, report.fault) = (obstacle, self.progress().fault());
     }
 }
 
@@ -57,7 +77,8 @@ impl Conclusions {
             + 2 * u64::from(may_lack_unattached)
             + u64::from(has_swapped_unattached);
         if std::mem::replace(&mut self.seen, (changes, owes)) != self.seen {
-            let unsettled = progress.unsettled().filter(|_| !owes && !may_lack_unattached);
+            let heads_left = exchange.heads().remainder().open;
+            let unsettled = progress.unsettled(&heads_left).filter(|_| !owes && !may_lack_unattached);
             (report.outcome, report.unsettled) = match unsettled {
                 Some(none) if none.is_empty() && !progress.is_limited() => (Outcome::Complete, none),
                 Some(subtrees) => (Outcome::Partial, subtrees),
@@ -89,7 +110,7 @@ impl Conclusions {
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_unattached,
                 has_unattached,
-                has_all_of_witness: progress.has_all_of_peer() && !exchange.heads().may_lack_any(),
+                has_all_of_witness: progress.has_all_of_peer() && heads_left.is_empty(),
                 full_at_witness,
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 heads: exchange.heads().covered(host, &exchange.full_at_peer()),

@@ -91,6 +91,13 @@ impl HeadList {
     }
 }
 
+impl ListedHead {
+    /// Heads with a lower turn should cross first.
+    pub fn turn(&self) -> u64 {
+        self.rank.ilog2().into()
+    }
+}
+
 impl Waiting {
     fn new(admin: Subtree, parts: u64, spent: usize) -> Reverse<Self> {
         Reverse(Self { rank: parts.saturating_mul(spent.max(1) as u64), admin, parts, spent })

@@ -2,7 +2,9 @@
 
 use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
 use meetsync::transport::Hint;
-use meetsync::{AllowanceWarning, Event, Fault, Outcome, Report, Side, Staleness, Standing, Status};
+use meetsync::{
+    AllowanceWarning, Event, Fault, Obstacle, Outcome, Report, Side, Staleness, Standing, Status,
+};
 
 /// Why a device refuses a privileged request. `NotCaughtUp`, `JustStarted`, `Expired` and `Excluded` refuse all of them.
 #[uniffi::remote(Enum)]
@@ -165,6 +167,25 @@ enum Fault {
     Limit,
 }
 
+/// Why a meeting that ran to its end is not complete.
+#[uniffi::remote(Enum)]
+enum Obstacle {
+    /// Only that one side keeps less than everything. The peer keeps each scope that this device keeps.
+    KeepsLess,
+    /// Only that the peer does not keep a scope that this device keeps.
+    PeerKeepsLess,
+    /// Some of the peer's latest rosters in other scopes have not come. A further meeting goes on with them.
+    RostersLeft,
+    /// A disk on either side is full or fails.
+    Disk,
+    /// A subtree has used up its allowance.
+    Allowance,
+    /// Too much changed during the meeting.
+    Changes,
+    /// Some facts could not be reconciled, for none of those reasons.
+    Other,
+}
+
 #[uniffi::remote(Record)]
 struct Report {
     outcome: Outcome,
@@ -189,6 +210,9 @@ struct Report {
     /// The build that the peer says it runs. Release 0.1.0 does not say.
     #[uniffi(default = None)]
     peer_build: Option<String>,
+    /// The reason for programs, if it ran to its end. The schedule goes by it.
+    #[uniffi(default = None)]
+    obstacle: Option<Obstacle>,
 }
 
 /// How a neighbour's revocations of admins and devices compare with this device's. It is no proof: a beacon can be

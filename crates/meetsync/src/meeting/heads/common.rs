@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::wire::{LeanMessage, Names};
+use crate::Caps;
 use crate::fact::FactId;
 use crate::meeting::codec::ShortId;
 use crate::meeting::parameters::Parameters;
@@ -43,8 +44,8 @@ impl Common {
     }
 
     /// For the follower. It sends no cells if so much differs that plain lists cost little beside the heads themselves.
-    pub fn answer_estimate(&mut self, theirs: &Estimator) -> Result<LeanMessage> {
-        let (counts, most) = (self.counts(), Sketch::MAX_CELLS);
+    pub fn answer_estimate(&mut self, caps: &Caps, theirs: &Estimator) -> Result<LeanMessage> {
+        let (counts, most) = (self.counts(), caps.head_sketch_cells.min(Sketch::MAX_CELLS));
         let is_worth_it = Sketch::cells_for(theirs.likely_difference(&counts)) <= most && theirs.count() > 0;
         self.next_cells(if is_worth_it { Sketch::cells_for(theirs.difference(&counts)) } else { 0 })
     }

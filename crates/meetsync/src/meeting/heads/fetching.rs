@@ -2,14 +2,14 @@
 //!
 //! Only the store is asked. A fact can be acknowledged and yet be dropped, or come from another meeting instead.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use itertools::Itertools;
 
 use super::offering::Offering;
+use super::remainder::{Remainder, Signer, Signers, heads_of};
 use super::wire::{
-    Entry, HeadsMessage, Index, LAST_TURN_WITHIN_SHARE, MALFORMED, MAX_PAGE_HEADS, MAX_PAGES, NamedHead,
-    Names, Wanted,
+    Entry, HeadsMessage, Index, MALFORMED, MAX_PAGE_HEADS, MAX_PAGES, NamedHead, Names, Wanted,
 };
 use crate::Caps;
 use crate::fact::Scope;
@@ -19,7 +19,7 @@ use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::progress::{MeetingProgress, span_bytes};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{Span, Spans, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Position, Subtree, Topic, View};
 
 /// This many pages are asked for or on their way at a time. That keeps a radio busy, and a cut wastes few lists.
@@ -27,11 +27,9 @@ const PAGES_AT_ONCE: usize = 3;
 /// And none while so many heads are expected, and one more for each that has come. A weak link carries about two pages in
 /// a meeting, and further lists would be wasted.
 const FIRST_HEADS_AHEAD: usize = 96;
-/// A thief can make every page of its own differ by one head. So beyond their first bytes, lists wait for facts to cross.
-const FIRST_LIST_BYTES: u64 = 8 << 10;
-const FACT_BYTES_PER_LIST_BYTE: u64 = 2;
 
 pub struct Fetching {
+    caps: Caps,
     names: Names,
     vouches: bool,
     unlisted: Vec<Subtree>,
@@ -41,7 +39,10 @@ pub struct Fetching {
     without_room: Spans,
     /// The span of each of the peer's pages.
     pages: Vec<Span>,
-    turns: Vec<u8>,
+    /// Whether each lies beyond its subtree's share.
+    is_late: Vec<bool>,
+    /// Whether each is late, and lies where one side does not list all heads. Only those are ever given up.
+    is_sample: Vec<bool>,
     /// The pages that differ, in the order in which they are asked for.
     unasked: VecDeque<u8>,
     asked: Vec<u8>,
@@ -58,7 +59,11 @@ pub struct Fetching {
     awaited: BTreeMap<Scope, Vec<(u8, NamedHead)>>,
     /// Where the log ended when those were last checked.
     checked_at: Position,
+    signers: Signers,
+    has_heard_heads: bool,
+    /// The bytes of the lists that are rationed, and of the lists of samples that had nothing new.
     list_bytes: u64,
+    needless_sample_bytes: u64,
     pub changes: u64,
 }
 
@@ -79,12 +84,14 @@ impl Fetching {
             return Err(MALFORMED);
         }
         let (mut pages, mut known, mut unasked) = (Vec::<Span>::new(), Spans::default(), Vec::new());
-        let full = if is_lean { host.ledger.without_room(&host.view()?)? } else { Default::default() };
-        let without_room = Spans::from_iter(full.iter().map(|full| Tier::Rest.subtree(full)));
-        let turns = Vec::from_iter(theirs.iter().map(|page| page.turn));
+        let (caps, mut is_late) = (*host.caps(), Vec::new());
+        let without_room = if is_lean { without_room(host)? } else { Spans::default() };
         for (number, page) in (0..=u8::MAX).zip(theirs) {
             let start = pages.last().map_or_else(|| Tier::Rest.span().start, |before| before.end.clone());
             let span = start.clone()..page.end.resolve(&start)?;
+            // An earlier release lets a flood's page span other regions too, whose answers would wait for it.
+            let is_shared = is_lean && address::subtree_around(&span).len() < 2 && !address::is_own(&span);
+            is_late.push(u64::from(page.turn) > caps.last_turn_within_share && !is_shared);
             if span.end > Tier::Rest.span().end {
                 return Err(MALFORMED);
             } else if own.fingerprint(&span, if is_lean { &[] } else { &unlisted }) == page.fingerprint {
@@ -94,6 +101,12 @@ impl Fetching {
             }
             pages.push(span);
         }
+        // The witness may have yet to get the heads that show a subtree to be too large.
+        unlisted.extend(own.unlisted.iter().filter(|_| is_lean).cloned());
+        let unlisted_spans = heads_of(&unlisted);
+        let is_unlisted = pages.iter().map(|span| unlisted_spans.gaps(span).next().is_none());
+        let is_sample =
+            Vec::from_iter(is_unlisted.zip(&is_late).map(|(is_unlisted, is_late)| is_unlisted && *is_late));
         let (mut asked, mut needless) = (Vec::new(), Vec::new());
         if pages.len() <= unasked_pages {
             asked.extend(0..pages.len() as u8);
@@ -105,14 +118,14 @@ impl Fetching {
             let first = own.names.draw();
             let count = pages.len().max(1) as u64;
             unasked.sort_by_key(|(turn, page)| {
-                (LAST_TURN_WITHIN_SHARE.max(*turn), (first + u64::from(*page)) % count)
+                let place = usize::from(*page);
+                (is_sample[place], is_late[place].then_some(*turn), (first + u64::from(*page)) % count)
             });
         } else {
             unasked.sort();
         }
-        // The witness may have yet to get the heads that show a subtree to be too large.
-        unlisted.extend(own.unlisted.iter().filter(|_| is_lean).cloned());
         Ok(Self {
+            caps,
             names: own.names,
             vouches,
             unlisted,
@@ -126,21 +139,31 @@ impl Fetching {
             sent: 0,
             wanted_heads: 0,
             wanted_within_share: 0,
-            turns,
+            is_late,
+            is_sample,
             known,
             awaited: BTreeMap::new(),
             checked_at: host.view()?.end(),
+            signers: Signers::default(),
+            has_heard_heads: false,
             list_bytes: 0,
+            needless_sample_bytes: 0,
             changes: 1,
         })
     }
 
-    pub fn next_ask(&mut self, progress: &MeetingProgress, moved_bytes: u64) -> Option<HeadsMessage> {
+    /// `may_cross` says whether other facts may still have to cross.
+    pub fn next_ask(
+        &mut self,
+        progress: &MeetingProgress,
+        moved_bytes: u64,
+        may_cross: bool,
+    ) -> Option<HeadsMessage> {
         let coming = self.coming();
         // The side that is ahead would only fill the link with lists.
-        let at_once = if self.wanted.is_empty() { 1 } else { PAGES_AT_ONCE };
+        let at_once = if self.wanted.is_empty() && (may_cross || !self.is_lean) { 1 } else { PAGES_AT_ONCE };
         let expected = coming + self.asked.len() * self.wanted_heads / self.wanted.len().max(1);
-        if !self.may_list(moved_bytes)
+        if !self.may_list(moved_bytes, may_cross)
             || self.asked.len() + coming / (MAX_PAGE_HEADS / 2) >= at_once
             || expected >= FIRST_HEADS_AHEAD + (self.wanted_heads - coming)
         {
@@ -159,8 +182,22 @@ impl Fetching {
         Some(HeadsMessage::Ask(page))
     }
 
-    fn may_list(&self, moved_bytes: u64) -> bool {
-        self.list_bytes <= FIRST_LIST_BYTES + moved_bytes / FACT_BYTES_PER_LIST_BYTE
+    /// Whether the next page may be asked for.
+    fn may_list(&self, moved_bytes: u64, may_cross: bool) -> bool {
+        let Caps { first_list_bytes, list_bytes_percent, .. } = self.caps;
+        // Two devices can have different samples for good, and would list those in every meeting.
+        let is_needed =
+            |page: u8| !self.is_sample[usize::from(page)] || self.needless_sample_bytes <= first_list_bytes;
+        self.unasked.front().is_some_and(|page| {
+            !self.is_rationed(*page)
+                || self.list_bytes <= first_list_bytes + moved_bytes * list_bytes_percent / 100
+                || (self.is_lean && !may_cross && is_needed(*page))
+        })
+    }
+
+    /// Between whole devices all pages are, since the search brings the same rosters.
+    fn is_rationed(&self, page: u8) -> bool {
+        !self.is_lean || self.is_late[usize::from(page)]
     }
 
     /// How many heads are on their way. A page counts for the part of it that is missing, so that a few slow heads hold up
@@ -169,10 +206,10 @@ impl Fetching {
         self.awaited.values().flatten().filter(|(page, _)| self.wanted[self.sent..].contains(page)).count()
     }
 
-    /// Whether nothing more is to come. Pages that wait for facts to cross are given up unless more `may_cross`.
+    /// Whether nothing more is to come. Samples that wait for facts to cross are given up unless more `may_cross`.
     pub fn is_done(&self, moved_bytes: u64, may_cross: bool) -> bool {
         self.asked.is_empty()
-            && (self.unasked.is_empty() || !(may_cross || self.may_list(moved_bytes)))
+            && (self.unasked.is_empty() || !(may_cross || self.may_list(moved_bytes, may_cross)))
             && self.coming() == 0
     }
 
@@ -188,7 +225,6 @@ impl Fetching {
         for (place, entry) in (0..=u8::MAX).zip(&entries) {
             team = entry.team(&team)?;
             by_team.entry(team.clone()).or_default().push((place, entry.head));
-            self.list_bytes += entry.bytes();
         }
         let (view, mut wanted) = (host.view()?, Vec::new());
         for (team, theirs) in by_team {
@@ -204,7 +240,12 @@ impl Fetching {
         self.known.insert(self.pages[usize::from(page)].clone());
         self.changes += 1;
         wanted.sort_by_key(|wanted| wanted.place);
-        if self.turns[usize::from(page)] <= LAST_TURN_WITHIN_SHARE {
+        self.has_heard_heads |= !entries.is_empty();
+        let bytes = entries.iter().map(Entry::bytes).sum::<u64>();
+        self.list_bytes += if self.is_rationed(page) { bytes } else { 0 };
+        self.needless_sample_bytes +=
+            if self.is_sample[usize::from(page)] && wanted.is_empty() { bytes } else { 0 };
+        if !self.is_late[usize::from(page)] {
             self.wanted_within_share += wanted.len() as u64;
         }
         self.wanted_heads += wanted.len();
@@ -214,13 +255,30 @@ impl Fetching {
 
     pub fn hear_sent(&mut self, wants: usize) -> Result<()> {
         self.sent = Some(wants).filter(|wants| *wants <= self.wanted.len()).ok_or(Failure::OUT_OF_TURN)?;
-        self.changes += u64::from(!self.without_room.is_empty());
+        Ok(())
+    }
+
+    /// Finds out where the heads lie that the peer has sent, and that the store has not taken.
+    pub fn locate_unstored(&mut self, host: &Host) -> Result<()> {
+        self.review(host)?;
+        let (view, sent) = (host.view()?, &self.wanted[..self.sent]);
+        let awaited = self.awaited.iter().flat_map(|(team, heads)| heads.iter().map(move |it| (team, it)));
+        let unstored = awaited.filter(|(_, (page, _))| sent.contains(page)).collect_vec();
+        if unstored.is_empty() {
+            return Ok(());
+        }
+        for (team, (_, head)) in unstored.into_iter().sorted_by_key(|(_, (page, _))| self.is_rationed(*page))
+        {
+            self.signers.look_up(&view, &self.names, team, &head.signer)?;
+        }
+        self.without_room.extend(without_room(host)?);
+        self.changes += 1;
         Ok(())
     }
 
     /// Whether the lists so far have had nothing new.
     pub fn is_ahead(&self) -> bool {
-        self.list_bytes > 0 && self.wanted.is_empty()
+        self.has_heard_heads && self.wanted.is_empty()
     }
 
     /// Whether the peer owes a reply.
@@ -268,23 +326,35 @@ impl Fetching {
             spans,
             lacking,
             &[&self.unlisted, full].concat(),
-            if self.is_lean { self.had() } else { Spans::default() },
+            if self.is_lean {
+                self.remainder().open.gaps(&Tier::Rest.span()).collect()
+            } else {
+                Spans::default()
+            },
         )
     }
 
-    /// Where the store covers every head of the peer's for which it has room.
-    pub fn had(&self) -> Spans {
-        let is_declined = |page: &u8| {
-            self.without_room.overlaps(&self.pages[usize::from(*page)])
-                && self.wanted[..self.sent].contains(page)
-        };
-        let mut had = Spans::from_iter(self.known.iter().chain(self.without_room.iter()).cloned());
-        for page in
-            self.awaited.values().flatten().map(|(page, _)| page).unique().filter(|page| !is_declined(page))
-        {
-            had.remove(self.pages[usize::from(*page)].clone());
+    pub fn remainder(&self) -> Remainder {
+        let (mut open, mut pages) = (Spans::from_iter(self.known.gaps(&Tier::Rest.span())), BTreeSet::new());
+        for (team, heads) in &self.awaited {
+            for (page, head) in heads {
+                match self.signers.get(team, &head.signer) {
+                    Some(Signer::Live(chain)) => open.insert(Tier::Rest.own(chain)),
+                    Some(Signer::Irrelevant) => {}
+                    None => _ = pages.insert(*page),
+                }
+            }
         }
-        had
+        for page in pages {
+            let span = &self.pages[usize::from(page)];
+            // The signer's enrollment has found no room either.
+            if !(self.without_room.overlaps(span) && self.wanted[..self.sent].contains(&page)) {
+                open.insert(span.clone());
+            }
+        }
+        let mut out_of_reach = heads_of(&self.unlisted);
+        out_of_reach.extend(self.without_room.iter().cloned());
+        Remainder { open: open.iter().flat_map(|span| out_of_reach.gaps(span)).collect(), out_of_reach }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -296,6 +366,10 @@ impl Fetching {
         let unlisted = self.unlisted.iter().map(|subtree| size_of_val(&subtree[..]));
         self.pages.iter().chain(self.known.iter()).map(span_bytes).chain(awaited).chain(unlisted).sum()
     }
+}
+
+fn without_room(host: &Host) -> Result<Spans> {
+    Ok(heads_of(&host.ledger.without_room(&host.view()?)?))
 }
 
 /// This side's live heads for `team`, by the signers of `theirs`. It gives up in a team with more signers than an answer

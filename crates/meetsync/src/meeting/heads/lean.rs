@@ -5,6 +5,7 @@
 
 use super::common::Common;
 use super::offering::unlisted;
+use super::remainder::{Remainder, heads_of};
 use super::wire::{LeanMessage, Names, Summary};
 use crate::freshness::CoveredHeads;
 use crate::meeting::parameters::Parameters;
@@ -18,10 +19,16 @@ pub enum Lean {
     #[default]
     Needless,
     /// The peer has said nothing of it, and one of an earlier release never will. A leader has sent these heads' summary.
-    Unheard(Option<CoveredHeads>),
-    /// Both had the same heads to begin with. These are the ones for which the peer vouches.
-    Same(CoveredHeads),
+    Unheard(Option<SameHeads>),
+    /// Both had the same heads to begin with.
+    Same(SameHeads),
     Comparing(Box<Comparing>),
+}
+
+pub struct SameHeads {
+    /// Those for which the peer vouches.
+    pub covered: CoveredHeads,
+    pub remainder: Remainder,
 }
 
 #[derive(Default)]
@@ -55,7 +62,9 @@ impl Lean {
     ) -> Result<Option<LeanMessage>> {
         let comparing = || Self::Comparing(Box::default());
         let Self::Unheard(offered) = self else { return Err(Failure::OUT_OF_TURN) };
-        let same = |covered, vouches| Self::Same(if vouches { covered } else { CoveredHeads::default() });
+        let same = |it: SameHeads, vouches| {
+            Self::Same(if vouches { it } else { SameHeads { covered: CoveredHeads::default(), ..it } })
+        };
         let reply;
         (*self, reply) = match (message, parameters.side, offered.take()) {
             (LeanMessage::Open(theirs), Side::Dialer, _) => {
@@ -90,12 +99,14 @@ impl Lean {
 
 /// With what an equal one covers. `None` if a roster or an admin has come since the heads were last listed, since listing
 /// them again would hold up the first questions.
-fn summary_at_hand(host: &Host, parameters: &Parameters) -> Result<Option<(Summary, CoveredHeads)>> {
+fn summary_at_hand(host: &Host, parameters: &Parameters) -> Result<Option<(Summary, SameHeads)>> {
     let trust = host.ledger.trust()?;
     let Some(all) = trust.all_heads_at_hand() else { return Ok(None) };
     let unlisted = unlisted(host, &all.list)?;
     let fingerprint = Names::new(&parameters.salt).summary(&all.digest, &unlisted);
     let summary = Summary { fingerprint, vouches: parameters.vouches_for_all_heads(host, trust.view()) };
     let spans = Spans::from_iter([Tier::Rest.span()]);
-    Ok(Some((summary, CoveredHeads::new(host.caps(), spans.clone(), Vec::new(), &unlisted, spans))))
+    let remainder = Remainder { open: Spans::default(), out_of_reach: heads_of(&unlisted) };
+    let covered = CoveredHeads::new(host.caps(), spans.clone(), Vec::new(), &unlisted, spans);
+    Ok(Some((summary, SameHeads { covered, remainder })))
 }

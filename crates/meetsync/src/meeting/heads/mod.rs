@@ -6,12 +6,14 @@
 //!
 //! Two whole devices never wait for any of this, since the search finds the same rosters in the end. A meeting with a
 //! partial device always compares them, and waits for that (`lean`). Unless very much differs, a sketch first finds the heads
-//! that both sides have (`common`).
+//! that both sides have (`common`). What such a meeting leaves is its `remainder`.
 
 mod common;
 mod fetching;
 mod lean;
 mod offering;
+mod paging;
+mod remainder;
 mod wire;
 
 use std::ops::Range;
@@ -21,6 +23,7 @@ use common::Common;
 use fetching::Fetching;
 use lean::Lean;
 use offering::{Offering, unlisted};
+pub use remainder::Remainder;
 use wire::UNASKED_PAGES;
 pub use wire::{HeadsMessage, LEAN_NUMBER, LeanMessage, NUMBER, Wanted};
 
@@ -31,7 +34,6 @@ use super::transfer::{Outbox, Pipeline};
 use super::{Failure, Host, Result, Side};
 use crate::freshness::CoveredHeads;
 use crate::store::Subtree;
-use crate::store::address::Tier;
 
 /// History waits for the first bytes, and then for this many for each head. A thief's long heads get no more.
 const FIRST_BYTES: u64 = 32 << 10;
@@ -103,11 +105,16 @@ impl Heads {
         self.is_lean && !self.lean.is_over()
     }
 
-    /// Whether the peer may have a head that no other part of the meeting would bring, and that has not come.
-    pub fn may_lack_any(&self) -> bool {
-        let has_all = |fetching: &Fetching| fetching.had().gaps(&Tier::Rest.span()).next().is_none();
-        self.is_lean
-            && matches!(&self.lean, Lean::Comparing(it) if it.is_unsound || !self.fetching.as_ref().is_some_and(has_all))
+    /// What is left so far. Between whole devices nothing is, since the search accounts for the rosters. A peer that
+    /// compares no heads has a rule of its own (`freshness/uncompared.rs`).
+    pub fn remainder(&self) -> Remainder {
+        match (&self.lean, &self.fetching) {
+            _ if !self.is_lean => Remainder::default(),
+            (Lean::Needless | Lean::Unheard(_), _) => Remainder::default(),
+            (Lean::Same(same), _) => same.remainder.clone(),
+            (Lean::Comparing(it), Some(fetching)) if !it.is_unsound => fetching.remainder(),
+            (Lean::Comparing(_), _) => Remainder::everything(),
+        }
     }
 
     /// For the leader, once heads are due. It may be called again.
@@ -158,7 +165,7 @@ impl Heads {
         Ok(match (parameters.side, it.estimate.take()) {
             (Side::Listener, _) => Some(it.common.insert(Common::new(host, parameters)?).estimate()),
             (_, Some(theirs)) => {
-                Some(it.common.insert(Common::new(host, parameters)?).answer_estimate(&theirs)?)
+                Some(it.common.insert(Common::new(host, parameters)?).answer_estimate(host.caps(), &theirs)?)
             }
             (_, None) => None,
         })
@@ -227,7 +234,13 @@ impl Heads {
                 outbox.push_heads(&view, offering.serve(&view, page, &wanted.0)?)?;
                 None
             }
-            (HeadsMessage::Sent(wants), Some(fetching)) => fetching.hear_sent(wants.into()).map(|()| None)?,
+            (HeadsMessage::Sent(wants), Some(fetching)) => {
+                fetching.hear_sent(wants.into())?;
+                if self.is_lean {
+                    fetching.locate_unstored(host)?;
+                }
+                None
+            }
         };
         Ok(Vec::from_iter(reply.map(Message::Heads)))
     }
@@ -292,14 +305,13 @@ impl Heads {
         // A partial peer stops waiting on that message, so no head may be left that could have to be sent again.
         let may_finish = !(lean.is_some() && offering.is_serving && outbox.has_unsettled_heads());
         let mut due = Vec::from_iter(may_finish.then(|| offering.finish_serving(outbox)).flatten());
+        let may_cross = is_searching || offering.is_serving;
         // The side that is ahead learns little from the peer's lists, so they wait while its own heads cross.
         if !(offering.is_serving && fetching.is_ahead()) && lean.as_ref().is_none_or(|it| !it.has_said_done) {
-            due.extend(std::iter::from_fn(|| fetching.next_ask(progress, moved_bytes)));
+            due.extend(std::iter::from_fn(|| fetching.next_ask(progress, moved_bytes, may_cross)));
         }
         let done = lean
-            .take_if(|it| {
-                !it.has_said_done && fetching.is_done(moved_bytes, is_searching || offering.is_serving)
-            })
+            .take_if(|it| !it.has_said_done && fetching.is_done(moved_bytes, may_cross))
             .map(|it| it.has_said_done = true);
         due.into_iter().map(Message::Heads).chain(done.map(|()| Message::Lean(LeanMessage::Done))).collect()
     }
@@ -341,7 +353,7 @@ impl Heads {
     /// Where this side has the peer's heads, outside the subtrees that are `full` there.
     pub fn covered(&self, host: &Host, full: &[Subtree]) -> CoveredHeads {
         match (&self.lean, &self.fetching) {
-            (Lean::Same(covered), _) => covered.clone().without(host.caps(), full),
+            (Lean::Same(same), _) => same.covered.clone().without(host.caps(), full),
             (_, Some(fetching)) => fetching.covered(host.caps(), full),
             _ => CoveredHeads::default(),
         }

@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 
-use super::wire::{
-    Entry, HeadsMessage, Index, LAST_TURN_WITHIN_SHARE, MAX_PAGE_HEADS, MAX_PAGES, Names, Page, Wanted,
-};
+use super::paging::{self, PageLayout};
+use super::wire::{Entry, HeadsMessage, Index, MAX_PAGE_HEADS, MAX_PAGES, Names, Page, Wanted};
 use crate::fact::Scope;
 use crate::meeting::codec::{Bound, List};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::{Head, Outbox};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{self, Span, Tier};
+use crate::store::address::{Span, Tier};
 use crate::store::{Subtree, View};
 use crate::trust::{HeadList, ListedHead};
 
@@ -49,10 +48,8 @@ impl Offering {
         heads: Vec<ListedHead>,
         unlisted: Vec<Subtree>,
     ) -> Result<(Self, Index)> {
-        let caps = host.caps();
-        let size = caps.heads_per_page.min(MAX_PAGE_HEADS).max(heads.len().div_ceil(MAX_PAGES));
-        let page = |start| (start..heads.len().min(start + size), PageState::Offered);
-        let pages = (0..heads.len().max(1)).step_by(size).map(page).collect();
+        let layout = paging::divide(host.caps(), &heads);
+        let pages = layout.iter().map(|page| (page.heads.clone(), PageState::Offered)).collect();
         let offering = Self {
             names: Names::new(&parameters.salt),
             heads,
@@ -62,23 +59,16 @@ impl Offering {
             served_within_share: 0,
         };
         let vouches = parameters.vouches_for_all_heads(host, &host.view()?);
-        let index = Index { vouches, unlisted: List(unlisted), pages: offering.index().collect() };
+        let index = Index { vouches, unlisted: List(unlisted), pages: offering.index(layout).collect() };
         Ok((offering, index))
     }
 
-    fn index(&self) -> impl Iterator<Item = Page> {
+    fn index(&self, layout: Vec<PageLayout>) -> impl Iterator<Item = Page> {
         let mut start = Tier::Rest.span().start;
-        self.pages.iter().map(move |(range, _)| {
-            let heads = &self.heads[range.clone()];
-            let end = match heads.last().zip(self.heads.get(range.end)) {
-                Some((last, next)) => address::shortest_above(&last.head.address(), &next.head.address()),
-                None => Tier::Rest.span().end,
-            };
-            Page {
-                end: Bound::after(&std::mem::replace(&mut start, end.clone()), &end),
-                turn: turn(heads),
-                fingerprint: self.names.fingerprint(heads.iter().map(|listed| &*listed.head)),
-            }
+        layout.into_iter().map(move |PageLayout { heads, end, turn }| Page {
+            end: Bound::after(&std::mem::replace(&mut start, end.clone()), &end),
+            turn,
+            fingerprint: self.names.fingerprint(self.heads[heads].iter().map(|listed| &*listed.head)),
         })
     }
 
@@ -118,7 +108,7 @@ impl Offering {
             rosters.extend(head.items(view)?.into_iter().map(|item| Head { item, base }));
         }
         self.is_serving = true;
-        if turn(&self.heads[range]) <= LAST_TURN_WITHIN_SHARE {
+        if self.heads[range].iter().any(|listed| listed.turn() <= view.caps().last_turn_within_share) {
             self.served_within_share += wanted.len() as u64;
         }
         Ok(rosters)
@@ -155,8 +145,4 @@ pub fn unlisted(host: &Host, list: &HeadList) -> Result<Vec<Subtree>> {
         unlisted.insert(full, host.caps().unlisted_subtrees);
     }
     Ok(if unlisted.len() <= MAX_NAMED_SUBTREES { unlisted.to_vec() } else { vec![Subtree::default()] })
-}
-
-fn turn(page: &[ListedHead]) -> u8 {
-    page.iter().map(|listed| listed.rank.ilog2() as u8).min().unwrap_or(0)
 }

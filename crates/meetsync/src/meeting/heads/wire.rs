@@ -19,9 +19,6 @@ pub const MAX_PAGE_HEADS: usize = 256;
 /// After `Common`, an index of this many pages is followed by their lists. They hold about all that a sketch can find.
 pub const UNASKED_PAGES: usize = 6;
 
-/// A page with a later turn lies beyond its subtree's even share of a list of 32,768 heads.
-pub const LAST_TURN_WITHIN_SHARE: u8 = 14;
-
 pub const MALFORMED: Failure = Failure::Protocol("its list of heads is malformed");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,8 +62,7 @@ impl Exchanging {
 
     pub fn hear_bye(&mut self, common: &mut Common, host: &Host) -> Result<()> {
         self.exchange.note_hang_up(host)?;
-        common.report.reason = self.exchange.obstacle().map(String::from);
-        common.report.fault = self.exchange.progress().fault();
+        self.exchange.explain(&mut common.report);
         Ok(())
     }
 }
@@ -74,8 +73,7 @@ impl Meeting {
     pub(in crate::meeting) fn hang_up_if_done(&mut self, host: &Host) -> Result<()> {
         let Some(exchange) = self.state.exchange_mut() else { return Ok(()) };
         if exchange.is_done() && self.common.pipeline.pushed_bytes() == 0 {
-            self.common.report.reason = exchange.obstacle().map(String::from);
-            self.common.report.fault = exchange.progress().fault();
+            exchange.explain(&mut self.common.report);
             self.common.outgoing.extend(exchange.last_messages(host)?);
             self.state.close();
         }

@@ -16,7 +16,7 @@ use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::View;
 
 pub const NUMBER: u8 = 84;
-/// This many are named. Earlier ones cross with the search, the heads or the news, which may take a longer meeting.
+/// No side may name more.
 pub const NAMES: usize = 48;
 /// And this many from below one child of a root. A thief would otherwise fill all the places that others leave, and its
 /// rosters would take the link during the first steps of the search.
@@ -55,7 +55,7 @@ impl Removals {
             return None;
         }
         let mut names = view.latest_removals(NAMES_OF_REGION);
-        names.truncate(NAMES);
+        names.truncate(view.caps().named_removals.min(NAMES));
         names.retain(|name| !self.heard.as_ref().is_some_and(|heard| heard.contains(name)));
         // The follower's list asks for the leader's, even if it is empty.
         let is_of_use = !names.is_empty() || self.heard.is_none();

@@ -7,7 +7,7 @@ use super::budget::{Payment, moved_bytes};
 use super::debt::Debt;
 use super::entry::DialQueue;
 use super::hanging_up::Patience;
-use crate::meeting::{ALL_KEPT_HERE, Fault, Outcome, Report, TOO_MUCH_CHANGED};
+use crate::meeting::{Fault, Obstacle, Outcome, Report};
 
 pub struct Try {
     pub queue: DialQueue,
@@ -60,7 +60,11 @@ impl Ending {
             _ if under_way.is_some_and(|it| it.payment.is_used_up_by(report)) => Self::AtByteLimit,
             _ if report.peer.is_none() => Self::Unproved,
             _ if under_way.is_some_and(|it| it.stage == Stage::HungUp) => Self::HungUp,
-            None if report.reason.as_deref() == Some(TOO_MUCH_CHANGED) => Self::Broken,
+            None if report.obstacle == Some(Obstacle::Changes) => Self::Broken,
+            // A thief's heads can be left in every meeting, so only one that has gained something is followed up.
+            None if report.obstacle == Some(Obstacle::RostersLeft) && report.facts_received > 0 => {
+                Self::Broken
+            }
             None if report.outcome == Outcome::Partial => Self::Finished,
             None | Some(Fault::Disk) => Self::Hindered,
             Some(Fault::Link | Fault::Peer | Fault::Limit) => Self::Broken,
@@ -92,5 +96,5 @@ pub fn was_worth_its_opening(report: &Report) -> bool {
 
 /// Whether a meeting has compared all that this device keeps.
 pub fn has_compared_all(report: &Report) -> bool {
-    report.outcome == Outcome::Complete || report.reason.as_deref() == Some(ALL_KEPT_HERE)
+    report.outcome == Outcome::Complete || report.obstacle == Some(Obstacle::KeepsLess)
 }

@@ -1,5 +1,7 @@
 //! A device that keeps only some scopes holds the heads of all others, and answers from them as a whole one would, or refuses.
 
+mod many_heads;
+
 use std::sync::Arc;
 use std::time::Duration;
 
