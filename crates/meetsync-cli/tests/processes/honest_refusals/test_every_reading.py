@@ -139,8 +139,10 @@ class EveryReading(TwoRegions):
                     self.assertEqual(replies["partial"].pop("gap", None), whole.pop("gap", None), "it keeps that team")
                 for name, reply in replies.items():
                     refuses = "error" in reply or "unknown_sponsor" in reply.get("risks", [])
-                    # It claims only that this device has not seen the key's end.
-                    refuses |= reply.get("must_disconnect") is False and self.devices[name].standing(arguments["key"]) == "unknown"
+                    if "must_disconnect" in reply and self.devices[name].standing(arguments["key"]) == "unknown":
+                        # If the device has ever let this key in, it was cut off. Only one that has not caught up cannot tell.
+                        self.assertEqual(reply, {"must_disconnect": name != "new"}, (name, arguments))
+                        continue
                     if reply != whole and not refuses and not may_be_incomplete(reply):
                         untrue.setdefault(f"{operation} on the {name} device", f"{arguments}\n  says {reply}\n  for  {whole}")
         self.assertFalse(list(untrue), "\n".join(f"\n{where}: {what}" for where, what in untrue.items()))

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use meetsync::fact::Role;
-use meetsync::{Error, Standing};
+use meetsync::{Error, Settings, Standing};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::{FaultyDisk, Member, roots};
+use meetsync_testkit::{FaultyDisk, Member, roots, scope};
 
 use crate::support::{Phone, settings};
 
@@ -57,4 +57,36 @@ fn and_a_cut_off_key_whose_enrollment_a_compaction_has_dropped() {
     assert_eq!(server.standing(members[1].key()), Standing::Unknown);
     meet(&server, &Phone::caught_up(&root).holding(&facts));
     assert_eq!(ended(&server, &members), [true, true, true, false]);
+}
+
+#[test]
+fn also_on_a_stale_device_that_has_compacted() {
+    let [root, ..] = roots();
+    let members = members(&root);
+    let facts = [&members.each_ref().map(Member::enrollment)[..], &[root.revoke(&members[0])]].concat();
+    let server = Phone::caught_up(&root.enroll("server", Role::Device, "n")).holding(&facts);
+    server.compact(&mut |_, _| {}).unwrap();
+    assert!(matches!(server.is_trusted(&members[1].key()), Err(Error::Stale(_))));
+    assert_eq!(ended(&server, &members), [true, true, true, false]);
+}
+
+#[test]
+fn and_on_a_partial_device_after_a_compaction_or_once_it_has_caught_up_after_a_wipe() {
+    let [root, ..] = roots();
+    let (members, owner) = (members(&root), root.enroll("server", Role::Device, "n"));
+    let empty = || Phone::with(&owner, Settings { keep: vec![scope("n")], ..settings() });
+    let (server, depot) =
+        (empty(), Phone::caught_up(&root).holding(&members.each_ref().map(Member::enrollment)));
+    meet(&server, &depot);
+    assert_eq!(members.each_ref().map(|it| server.standing(it.key())), [Standing::Trusted; 4]);
+    let depot = depot.holding(&[root.revoke(&members[0])]);
+    meet(&server, &depot);
+    server.compact(&mut |_, _| {}).unwrap();
+    let wiped = empty();
+    assert_eq!(ended(&wiped, &members), [false; 4]);
+    meet(&wiped, &depot);
+    for server in [server, wiped] {
+        assert_eq!(server.standing(members[1].key()), Standing::Unknown);
+        assert_eq!(ended(&server, &members), [true, true, true, false]);
+    }
 }

@@ -6,7 +6,8 @@ use crate::trust::Standing;
 
 impl Device {
     /// Whether the open connections of `key`, which was let in earlier, must end: it is revoked or cut off. Ask once
-    /// when a connection opens, and again [after each change](Device::on_change).
+    /// when a connection opens, and again [after each change](Device::on_change). Ask only about keys that this device
+    /// has let in: once it has caught up, it takes a key that it does not know for one that was cut off.
     ///
     /// It works when stale, and counts the revocations for which the disk had no room. False is no permission, and lets
     /// nobody in. Staleness and a removal from a roster end no connection. After an error, keep the connection and ask
@@ -17,16 +18,20 @@ impl Device {
         if key.0.first_chunk().is_some_and(|name| self.0.ledger.has_kept_name(name)) {
             return Ok(true);
         }
+        // A catch-up that ends after the reading has brought enrollments that the reading lacks.
+        let was_caught_up = self.store().is_caught_up();
         // A store that may lack some revocations is still right about those that it holds.
-        let has_ended = match self.0.ledger.read()?.expected_standing(key)? {
+        let trust = self.0.ledger.read()?;
+        let has_ended = match trust.expected_standing(key)? {
             Standing::Revoked | Standing::CutOff => true,
             Standing::Trusted => false,
-            // A compaction drops a cut-off key's enrollment. A wipe drops every enrollment, but a wiped device is
-            // stale, and so denies nobody.
-            Standing::Unknown => match self.is_trusted(key) {
-                Err(Error::Stale(_)) => false,
-                is_trusted => !is_trusted?,
-            },
+            // The key was let in, so the store had its enrollment. A compaction drops only those that are cut off. A
+            // wipe drops all, and catching up brings back the others.
+            Standing::Unknown => {
+                self.stored_trust()?;
+                let is_awaited = trust.awaited(|fact| Ok(fact.key() == Some(*key)))?.is_some();
+                was_caught_up && self.store().is_caught_up() && !is_awaited
+            }
         };
         if has_ended { Ok(true) } else { self.stored_trust().map(|_| false) }
     }
