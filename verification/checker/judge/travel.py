@@ -34,7 +34,7 @@ def check(history, findings):
                     in_large_commits |= new
                 if from_peers := new & ~own & ~released:
                     findings.count("facts taken from peers", from_peers.bit_count())
-                    check_taken(history, findings, run, earlier, later, from_peers)
+                    check_taken(history, findings, run, earlier, later, from_peers, own)
                     check_sent(history, findings, run, earlier, later, from_peers & ~may_always_be_sent)
                     taken[run] |= from_peers & (~waiting | presumed)  # had it waited, it would have come with what it names
                 taken_or_stranded[run] |= taken[run] | new & presumed & ~own
@@ -130,7 +130,7 @@ def signed_in(history, run):
     return history.numbering.mask(id for id in signed if history.views[id]["date"] >= int(run.start))
 
 
-def check_taken(history, findings, run, earlier, later, from_peers):
+def check_taken(history, findings, run, earlier, later, from_peers, own):
     """Arrivals give the order, so a fact that comes after a revocation on its chain was cut off when it was taken."""
     catalog, items, members = history.catalog, history.items, history.numbering.members
     for id in members(from_peers & items.of(run, later).cut_off):
@@ -144,7 +144,8 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             key, before = catalog.revoked_by[id], run.trust(run.place[id])
             findings.count("revocations taken from peers")
             others = [each for each in catalog.revocations[key] if before.holds(each) and catalog.revocation_in(each) != id]
-            findings.require(not others, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
+            is_first = not others or may_have_been_first(history, run, id, others, own, earlier, later)
+            findings.require(is_first, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
             # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
             # One that was handed to a damaged store is stored after the repair, if its key has any enrollment by then.
             may_have_waited = items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
@@ -152,6 +153,20 @@ def check_taken(history, findings, run, earlier, later, from_peers):
                 findings.require(not before.revoked(key), TAKEN, run, f"took {id} from a peer, though it held that in a notice")
                 orphans.append(id)
         check_orphans(history, findings, run, earlier, later, orphans)
+
+
+def may_have_been_first(history: History, run: Run, id: str, others: list[str], own: int, earlier: Holding, later: Holding) -> bool:
+    """A peer's revocation of a trusted member is in force ahead of its commit if another commit is under way, and arrives after that one.
+
+    So `others` arrive before it without having been held, if they came by another way during the meeting or the datagram that brought it.
+    """
+    catalog, mask = history.catalog, history.numbering.mask(others)
+    key = catalog.revoked_by[id]
+    ways = [(visit.start, visit.end) for visit in run.contacts] + [(start, end) for _, start, end in run.refused_meetings]
+    ways += [(call.start, call.end) for call in run.all_calls if call.op == "hears" and call.args["key"] == key]
+    starts = [start for start, end in ways if start <= later.time and earlier.time <= end and not run.acknowledged_before(start).mask & mask]
+    is_member = any(catalog.body(each)["role"] != "subkey" for each in catalog.enrollments.get(key, ()))
+    return is_member and len(starts) >= (2 if mask & ~own else 1)
 
 
 def may_be_announced(history, run, id, earlier, later):

@@ -14,7 +14,7 @@ use super::{RevocationWal, Stake, WalHost};
 use crate::fact::{Fact, FactId, Key};
 use crate::platform::work;
 use crate::revocations::{Origin, WalRecord};
-use crate::store::Result;
+use crate::store::{Result, View};
 
 /// The revocations that are ahead of their commit. One leaves this list once a later view has it, or once the device is
 /// no longer well.
@@ -95,8 +95,9 @@ impl RevocationWal {
         }
         work::check_may_read()?;
         let (store, _claim) = (host.store(), host.store().right_of_way().claim());
-        let is_stored = |key| store.view().and_then(|view| view.is_revoked(&key)).unwrap_or(false);
-        let is_lacking = |(fact, _): &&(Fact, WalRecord)| !fact.revoked_key().is_some_and(is_stored);
+        let is_lacking = |(fact, _): &&(Fact, WalRecord)| {
+            !store.view().and_then(|view| holds(&view, fact)).unwrap_or(false)
+        };
         let lacking = ahead.iter().filter(is_lacking).cloned().collect_vec();
         let has_failed = !lacking.is_empty()
             && (host.commit_records(&lacking, 2).is_err() || lacking.iter().any(|it| is_lacking(&it)));
@@ -111,4 +112,10 @@ impl RevocationWal {
         store.notify();
         Ok(())
     }
+}
+
+/// Another revocation of the same key will not do, since watchers have been told the id of this one.
+fn holds(view: &View, revocation: &Fact) -> Result<bool> {
+    let first = revocation.revoked_key().map(|key| view.revocation(&key)).transpose()?.flatten();
+    first.map_or(Ok(false), |first| Ok(first == *revocation || view.get(&revocation.id())?.is_some()))
 }

@@ -1,3 +1,4 @@
+mod ahead_of_another;
 mod audit;
 mod consenting;
 mod driving;
