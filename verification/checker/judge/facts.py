@@ -1,9 +1,8 @@
 """Facts come back byte for byte, and only valid ones are ever used."""
 import math
-from typing import Any
 
 from . import copies
-from .history import SIGNING, History
+from .history import SIGNING
 from .revocations import needs_notice
 from .unread import may_have_unread_edit
 
@@ -50,16 +49,7 @@ def check_origins(history, findings):
         findings.count("facts whose signing lost its reply")
         if view["body"]["kind"] == "notice" and history.views.get(history.catalog.revocation_in(id), {}).get("author") == view["author"]:
             continue  # its revocation answers for it
-        was_asked = history.lost_requests_for(view) or is_dated_ahead(history, view)
-        findings.require(was_asked, VALID, id, f"nobody asked {view['author']} to store {view['body']}")
-
-
-def is_dated_ahead(history: History, view: dict[str, Any]) -> bool:
-    """A device dates a revocation one second after its last one, so those of a burst run up to an hour ahead of their requests."""
-    revocations = (each for each in history.views.values() if each["body"]["kind"] == "revocation")
-    if view["body"]["kind"] != "revocation" or not any((each["author"], each["date"] + 1) == (view["author"], view["date"]) for each in revocations):
-        return False
-    return any(call.start < view["date"] < call.end + 3600 and call.asks_for(view) for call in history.lost_requests.get(view["author"], ()))
+        findings.require(history.lost_requests_for(view), VALID, id, f"nobody asked {view['author']} to store {view['body']}")
 
 
 def check_bulletin(history, findings, view):

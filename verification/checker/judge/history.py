@@ -205,9 +205,11 @@ class History:
                 elif call.op in SIGNING and call.error in MAY_HAVE_SIGNED and run.device:
                     self.lost_requests[self.keys[run.device]].append(call)
         self.add_revocations_in_notices()
-        for id, time in self.signed_at.items():  # asked for twice within a second, a fact comes out the same
+        self.revocation_dates = {(view["author"], view["date"]) for view in self.views.values() if view["body"]["kind"] == "revocation"}
+        for id, time in self.signed_at.items():  # asked for twice under one date, a fact comes out the same
             view = self.views[id]
-            self.signed_at[id] = min([time, *(max(call.start, view["date"]) for call in self.lost_requests_for(view))])
+            earliest = 0 if self.may_be_dated_ahead(view) else view["date"]
+            self.signed_at[id] = min([time, *(max(call.start, earliest) for call in self.lost_requests_for(view))])
         self.catalog, self.numbering = Catalog(self.views), Numbering()
         self.id_of = self.catalog.id_of
         for id in self.catalog.revoked_by.keys() - self.signed_at.keys():  # a notice is signed with its revocation
@@ -301,8 +303,12 @@ class History:
             self.timelines[event["device"]].append(event)
 
     def lost_requests_for(self, view):
-        lost = self.lost_requests.get(view["author"], ())
-        return [call for call in lost if call.start - 2 < view["date"] < call.end + 2 and call.asks_for(view)]
+        lost, ahead = self.lost_requests.get(view["author"], ()), 3600 if self.may_be_dated_ahead(view) else 2
+        return [call for call in lost if call.start - 2 < view["date"] < call.end + ahead and call.asks_for(view)]
+
+    def may_be_dated_ahead(self, view: dict[str, Any]) -> bool:
+        """A device dates a revocation one second after its last one, so those of a burst run up to an hour ahead of their requests."""
+        return view["body"]["kind"] == "revocation" and (view["author"], view["date"] - 1) in self.revocation_dates
 
     def keeps_scope(self, device, scope):
         return any(within(scope, kept) for kept in self.keeps.get(device) or [""])

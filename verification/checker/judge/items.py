@@ -6,8 +6,11 @@ The roots stay offline in a recorded run, so none is ever revoked.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import reduce
+from functools import cached_property, reduce
 from operator import or_
+
+# The most that a fact costs beyond its size.
+ADVANCE_BYTES = 206
 
 
 @dataclass(slots=True)
@@ -74,6 +77,14 @@ class Items:
         self.revoked_by = catalog.revoked_by
         signed = sorted((history.signed_at.get(id, history.views[id]["date"]), key) for id, key in self.revoked_by.items())
         self.signing_times, self.anywhere = [time for time, _ in signed], Revoked(self, [key for _, key in signed])
+
+    @cached_property
+    def could_fill(self) -> set[str]:
+        """The teams' admins below whom all that was ever signed comes to three quarters of the allowance."""
+        def cost(key: str) -> int:
+            return sum(self.history.catalog.size(id) + ADVANCE_BYTES for id in self.history.numbering.members(self.below[key]))
+
+        return {key for key in self.fillable_keys if cost(key) >= self.history.boots[0]["team_allowance"] * 3 // 4}
 
     def of(self, run, holding):
         if run not in self.of_runs:

@@ -1,7 +1,6 @@
 """A refusal gives its true reason, and the status agrees with what the questions then do."""
 import math
 from bisect import bisect_left
-from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_called_revoked, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
 from .gap import may_have_missed
@@ -13,8 +12,6 @@ REASON, STATUS = "a refusal gives its true reason", "the status agrees with the 
 QUESTIONS = "trusted", "allowed", "roster"
 # How long after a status the questions are held against it.
 STATUS_SECONDS = 0.5
-# The most that a fact costs beyond its size.
-ADVANCE_BYTES = 206
 # The fewest revoked keys that a peer sends into a full subtree.
 SAMPLE_FACTS = 8
 
@@ -130,7 +127,7 @@ def may_lack_room(history, call, before, after):
     if top is None:
         return call.run.tight_since <= call.end
     bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
-    return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
+    return top in history.items.could_fill and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
 
 
 def may_miss_revocation(history, call, key, signer, held):
@@ -149,14 +146,6 @@ def may_miss_revocation(history, call, key, signer, held):
     sponsors = {history.views[id]["author"] for id in history.catalog.enrollments.get(key, ()) if held.holds(id)}
     is_held_below = any(signer == sponsor or signer in above(sponsor) for sponsor in sponsors)
     return bool(tops) and signer in above(key) and (may_be_unnamed or is_held_below and may_be_named)
-
-
-def could_fill(history, key):
-    """Whether all that was ever signed below a team's admin comes to three quarters of its allowance."""
-    if key not in history.items.fillable_keys:
-        return False
-    costs = (history.catalog.size(id) + ADVANCE_BYTES for id in history.numbering.members(history.items.below[key]))
-    return any(total >= history.boots[0]["team_allowance"] * 3 // 4 for total in accumulate(costs))
 
 
 def check_all_clear(history, findings, status, refusals):

@@ -2,14 +2,17 @@
 
 So the judge works out for itself that no meeting could have confirmed any device at that moment.
 """
+from .findings import Findings
 from .freshness import meetings_with_witnesses
-from .history import Run
+from .gap import may_warn
+from .history import History, Run
 from .readiness import doubted
 
 BY_MEETINGS = "meetings confirm whoever they can"
 
 
 def check(history, findings, honest):
+    check_unattested(history, findings)
     for event in (item for timeline in history.timelines.values() for item in timeline if not isinstance(item, Run) and item["event"] == "provisioned"):
         findings.count("devices provisioned since no meeting could confirm them")
         runs = {device: [run for run in history.runs_of[device] if run.start < event["t"]][-1] for device in honest}
@@ -18,6 +21,15 @@ def check(history, findings, honest):
         findings.require(event["source"] in (None, *witnesses), BY_MEETINGS, event["device"], f"was provisioned from {event['source']}, which is no witness")
         for device in runs.keys() - witnesses.keys():
             check_unconfirmed(history, findings, device, event["t"], witnesses, honest)
+
+
+def check_unattested(history: History, findings: Findings) -> None:
+    """A witness attests its snapshot, unless it knows that it lacks a roster. That takes a loss, a full disk, or a peer's warning."""
+    for device, timeline in history.timelines.items():
+        for time in (item["t"] for item in timeline if not isinstance(item, Run) and item["event"] == "snapshot unattested"):
+            runs = [run for run in history.runs_of[device] if run.start < time]
+            has_cause = runs_since_loss(history, device, time) or any(run.tight_since < time for run in runs) or may_warn(history, runs[-1], time, time)
+            findings.require(has_cause, BY_MEETINGS, device, "did not attest its snapshot, though it can lack no roster")
 
 
 def check_unconfirmed(history, findings, device, time, witnesses, honest):

@@ -2,6 +2,8 @@
 import math
 from bisect import bisect_left
 from dataclasses import dataclass
+from functools import reduce
+from operator import or_
 
 from .history import Call, Run
 from .items import Owed
@@ -68,24 +70,46 @@ def met_damage_midway(run, meeting):
 
 def may_be_cut_in_the_heads(history, run, meeting):
     """A partial device has caught up once all that it keeps is agreed, even if the link goes while other scopes' heads still cross."""
-    return history.keeps.get(run.device) and meeting.body.get("fault") == "link" and meeting.body.get("witnessed")
+    return history.keeps.get(run.device) and has_lost_its_link_after_agreeing(meeting)
+
+
+def has_lost_its_link_after_agreeing(meeting: Call) -> bool:
+    return bool(meeting.body.get("fault") == "link" and meeting.body.get("witnessed"))
+
+
+def may_owe_late_fact(run: Run, meeting: Call, peers: int) -> bool:
+    """Whether it may have got a fact during the meeting that is not among the `peers`."""
+    listing = run.listed_after(meeting.end)
+    return not listing or bool(listing.mask & ~run.acknowledged_before(meeting.start).mask & ~peers)
 
 
 def add(history, run, meeting, peer, start, end, outcome):
     """It cannot have been complete while the run is seen to lack what that peer held."""
-    def held_from(owed):
-        lacking = bisect_left(run.listings, True, key=lambda listing: not owed.lacking(history.items.of(run, listing)))
+    def held_from(owed, revoked=0):
+        def holds(listing):
+            state = history.items.of(run, listing)
+            return not owed.lacking(state) and not revoked & ~state.ended
+
+        lacking = bisect_left(run.listings, True, key=holds)
         since = max(start, run.listings[lacking - 1].time) if lacking else start
         return since if since <= end else math.inf
 
     owed = history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew)
     visit = Visit(meeting, peer, start, end, owed.outside(history.items.unkept(run, peer)))
-    if not history.keeps_scopes_of(peer.device, run.device):
+    if not (keeps_enough := history.keeps_scopes_of(peer.device, run.device)):
         outcome = "cut"  # nobody catches up from a peer that keeps less
     if outcome in (None, "complete"):
         visit.complete_from = held_from(visit.owed)
     if outcome in (None, "complete", "partial"):
         visit.caught_up_from = held_from(visit.owed.outside(history.items.fillable))
+    elif keeps_enough and outcome == "cut" and has_lost_its_link_after_agreeing(meeting):
+        # The report is `cut` until the full subtrees have been surveyed, and while a late fact is owed. Catching up waits for neither.
+        # It does wait for the orphans, so the run must also be seen to know every key that the peer knew to be revoked.
+        items = history.items
+        given = items.before(peer, meeting.start - history.skew)
+        full = reduce(or_, map(items.below.get, items.could_fill), 0) & ~given.cut_off
+        if full or may_owe_late_fact(run, meeting, given.held):
+            visit.caught_up_from = held_from(visit.owed.outside(full), given.ended & ~full if peer.sound_until > meeting.end + history.skew else 0)
     run.contacts.append(visit)
 
 

@@ -26,6 +26,7 @@ verify_threads = 1
 FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete",
           "compact", "compact", "second copy")
 SECOND_COPY = "store.revocations"
+ATTESTATION = "voucher"
 # In the device's folder, so that a backup is put back with the release that can open it.
 UPGRADED = "upgraded"
 UPGRADE_SHARE = 0.25
@@ -253,11 +254,16 @@ class Device:
     def provision(self, witness):
         """What a refusal advises if no meeting helps: from a witness's snapshot, or with none at hand from the founder's old one."""
         with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch:
-            snapshot = self.machine.kit_folder / kit.FOUNDERS_SNAPSHOT
+            snapshot = Path(scratch, "snapshot").resolve()
             if witness:
-                snapshot = Path(scratch, "snapshot").resolve()
                 witness.api().post("snapshots", path=str(snapshot))
                 witness.api().follow()
+                if not (snapshot / ATTESTATION).exists():  # the judge checks that it may know of a missing roster
+                    witness.note("snapshot unattested")
+                    witness = None
+            if not witness:
+                snapshot = self.machine.kit_folder / kit.FOUNDERS_SNAPSHOT
+            else:
                 for id in set(witness.api().ids) - set(self.api().ids):  # cut-off facts, which the judge must know
                     witness.api().get("fact", id=id)
             self.api().follow()

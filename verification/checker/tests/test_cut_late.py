@@ -3,6 +3,7 @@ import unittest
 
 from ..judge.agreement import UNHEARD
 from ..judge.freshness import CATCH_UP
+from . import limits
 from .story import CUT
 from .test_witnesses import violations
 from .witnesses import FIRST, UNTRUSTED, Witnesses, partial
@@ -71,3 +72,46 @@ class CutByAFailedRead(unittest.TestCase):
         for lies in {"it brings": []}, {"the fault": "kill"}, {"the report": {"fault": "link"}}, {"the report": {"witnessed": False}}:
             with self.subTest(lies=lies):
                 self.assertIn(CATCH_UP, violations(lies, CutByDamage))
+
+
+class CutInTheSurvey(limits.Limits):
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """b is wiped. It has all but the junk of F, and the orphan that revokes K, when the link goes."""
+        self.start("a", *limits.FIRST, "j1", "j2", "rk", *self.said("the witness also has", []))
+        self.link("a")
+        self.note("emptied", device="b")
+        self.start("b", caught_up=False)
+        self.call("b", "meetings", {**CUT, "witnessed": True, "fault": "link", **self.said("the report", {})}, address="a")
+        self.follow("b", *self.said("it brings", [*limits.FIRST, "j1", "rk"]))
+        self.status("b", len(limits.FIRST) + 2, confirmed=False)
+        self.follow("a")
+
+
+class WithRoom(CutInTheSurvey):
+    KIT = [{**each, "bytes": each["bytes"].removesuffix(":600")} for each in limits.Limits.KIT]
+
+
+class CutBesideAFullSubtree(unittest.TestCase):
+    def test_it_may_have_caught_the_device_up(self):
+        self.assertNotIn(CATCH_UP, violations({}, CutInTheSurvey))
+
+    def test_not_if_a_fact_or_an_orphan_is_lacking_or_nothing_was_agreed(self):
+        for lies in (
+            {"it brings": [*limits.FIRST, "j1"]},
+            {"the witness also has": ["en"]},
+            {"the witness also has": ["rc"]},
+            {"the report": {"witnessed": False}},
+            {"the report": {"fault": "disk"}},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(CATCH_UP, violations(lies, CutInTheSurvey))
+
+    def test_not_if_no_subtree_can_be_full(self):
+        self.assertIn(CATCH_UP, violations({}, WithRoom))
+
+    def test_while_it_owes_a_late_fact_it_may_be_cut_and_lack_nothing(self):
+        self.assertNotIn(CATCH_UP, violations({"it brings": [*limits.FIRST, "j1", "j2", "rk", "en"]}, WithRoom))
+        self.assertIn(CATCH_UP, violations({"it brings": [*limits.FIRST, "j1", "rk", "en"]}, WithRoom))

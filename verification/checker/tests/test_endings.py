@@ -102,6 +102,8 @@ class Stuck(Script):
         self.link(device)
 
     def snapshot(self):
+        if witness := self.said("no attestation from", None):
+            self.note("snapshot unattested", device=witness)
         self.note("provisioned", device="b", source=self.said("source", "a"))
         self.start("b", *FIRST)
 
@@ -119,6 +121,9 @@ class DoctoredEndings(unittest.TestCase):
     def test_a_snapshot_is_due_if_all_witnesses_lie_in_one_branch(self):
         self.assertEqual(self.complaints({}), "")
 
+    def test_a_device_that_has_lost_its_store_need_not_attest_its_snapshot(self):
+        self.assertEqual(self.complaints({"no attestation from": "r"}), "")
+
     def test_a_snapshot_hides_no_device_that_wrongly_stays_unconfirmed(self):
         other_branch = status(confirmed=False, stale=None, partly_stale={"reason": "unconfirmed", "branch": "X"})
         for label, lie, complaint in (
@@ -130,6 +135,7 @@ class DoctoredEndings(unittest.TestCase):
             ("c is wiped", True, "c: stays unconfirmed"),
             ("b waits", status(), "b: was provisioned, though"),
             ("source", "r", "which is no witness"),
+            ("no attestation from", "a", "a: did not attest"),
         ):
             with self.subTest(label=label, lie=lie):
                 self.assertIn(complaint, self.complaints({label: lie}))
