@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,6 +17,7 @@ use iroh_docs::store::Query;
 use iroh_docs::{AuthorId, Capability, Entry, NamespaceSecret};
 use iroh_gossip::net::Gossip;
 use serde_json::json;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 /// iroh-docs does not call again after a refusal, which may have been for a staleness that has passed.
@@ -79,7 +81,14 @@ impl Records {
 
     /// Prints the latest text of each record, and then each change.
     pub async fn keep_printing(&self) -> Result<()> {
-        let (mut changes, mut printed) = (self.document.subscribe().await?, BTreeSet::new());
+        let (mut changes, has_changed) = (self.document.subscribe().await?, Arc::new(Notify::new()));
+        // The document answers nothing while its events wait, so another task takes them.
+        let (change, mut printed) = (has_changed.clone(), BTreeSet::new());
+        tokio::spawn(async move {
+            while changes.next().await.is_some() {
+                change.notify_one();
+            }
+        });
         loop {
             for entry in self.latest().await? {
                 if !printed.contains(&(entry.id().clone(), entry.timestamp()))
@@ -93,7 +102,7 @@ impl Records {
                 }
             }
             // A text that was fetched above is no change to the document.
-            _ = timeout(CALL_EVERY, changes.next()).await;
+            _ = timeout(CALL_EVERY, has_changed.notified()).await;
         }
     }
 

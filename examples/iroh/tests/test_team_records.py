@@ -106,6 +106,16 @@ class TeamRecords(ProcessTest):
         alone = App(self.ben)
         self.wait(lambda: alone.records() == ben.records())
 
+    def test_a_newcomer_gets_a_backlog_of_records(self):
+        self.sign_roster(*self.devices)
+        self.serve(*self.devices)
+        ana = App(self.ana)
+        for number in range(500):
+            ana.set(f"bed {number}", "free")
+        self.wait(lambda: len(ana.records()) == 500)
+        ben = App(self.ben, ana)
+        self.wait(lambda: ben.records() == ana.records())
+
     def test_a_trusted_key_that_is_not_on_the_roster_is_refused(self):
         self.sign_roster(self.ana, self.ben)
         self.serve(*self.devices)
