@@ -99,7 +99,7 @@ fn stays_behind(
 
 pub fn how_to_decide(names: &KeyNames, DisputedMember { team, key }: &DisputedMember) -> String {
     format!(
-        "the rosters disagree on whether {} belongs in {team}. Ask the team's other admins, \
+        "the rosters that this device holds leave open whether {} belongs in {team}. Ask the team's other admins, \
          then give --keep {team}={key:.16} or --drop {team}={key:.16}",
         names.label(key)
     )

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use crate::device::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Basis, Body, Change, Fact, Key, Roster, RosterEdit, Scope};
 use crate::history::RosterToEdit;
+use crate::ingest::LedgerView;
 use crate::trust::Trust;
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
@@ -116,7 +117,7 @@ impl Device {
         let grant = || self.grant_to_sign(when_stale, Some(team), |grant| grant.may_sign_roster(team));
         let via = grant()?;
         let version = match asked {
-            Version::Next => self.next_version(&self.trust()?, team)?,
+            Version::Next => self.next_version(&self.read()?, team)?,
             Version::Named(version) | Version::EvenIfNotInForce(version) => version,
         };
         let roster = Roster::new(team.clone(), version, members.to_vec());
@@ -128,7 +129,10 @@ impl Device {
                 Some(basis) => trust.roster_to_edit(team)?.basis != basis,
                 None => false,
             };
-            if is_another || (asked == Version::Next && self.next_version(trust, team)? != version) {
+            // The last call has the commit lock, so there is no later view than that one.
+            let reading =
+                self.0.ledger.read_with(|| Ok::<_, Error>(self.0.ledger.trust_at(trust.view().clone())))?;
+            if is_another || (asked == Version::Next && self.next_version(&reading, team)? != version) {
                 return Err(CallerError::RosterChanged(team.clone()).into());
             }
             if let Version::Named(_) = asked
@@ -220,7 +224,7 @@ impl Device {
         Ok(edit)
     }
 
-    pub(super) fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {
+    pub(super) fn next_version(&self, trust: &LedgerView, team: &Scope) -> Result<u64, Error> {
         let highest = trust.highest_version(team)?.unwrap_or(0);
         let is_own = || Ok::<_, Error>(trust.has_signed_version(&self.key(), team, highest)?);
         if highest > self.highest_to_follow() && !is_own()? {
@@ -231,7 +235,7 @@ impl Device {
         let most = highest.saturating_add(MAX_SKIPPED);
         let highest = trust.highest_version_held(team, most)?.unwrap_or(0).max(highest);
         // Answers wait for a roster that the disk has lost, until a later one is in force.
-        let highest = highest.max(self.0.ledger.highest_version_unstored(team, most));
+        let highest = highest.max(trust.highest_version_unstored(team, most));
         Ok(highest.checked_add(1).ok_or(CallerError::NoNextVersion)?)
     }
 

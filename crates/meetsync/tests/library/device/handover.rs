@@ -1,8 +1,10 @@
 //! An admin leaves, and its keys go to a successor. The thieves here try to make devices sign by themselves.
 
+use std::sync::{Arc, Mutex};
+
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role, Roster};
 use meetsync::ticket::Invitation;
-use meetsync::{CallerError, ConsentRefusal, Error, Standing, Takeover, WhenStale};
+use meetsync::{CallerError, ConsentRefusal, Device, Error, Standing, Takeover, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, held};
@@ -39,7 +41,7 @@ impl Region {
     }
 
     fn phone(&self, owner: &Member) -> Phone {
-        Phone::caught_up(owner).holding(&self.facts)
+        Phone::with_whole_past(owner).holding(&self.facts)
     }
 
     fn consent(&self, phone: &Phone) -> Result<Fact, Error> {
@@ -738,6 +740,45 @@ fn does_not_follow(region: &Region, meanwhile: impl Fn(&Phone)) -> (Phone, Phone
     }
     assert!(!successor.is_trusted(&key("tablet")).unwrap(), "it was signed again unasked");
     (successor, admin)
+}
+
+#[test]
+fn no_part_of_a_large_late_copy_trusts_a_member_ahead_of_the_roster_that_removes_it() {
+    let mut region = Region::new();
+    let (admin, team) = (&region.admin, scope("n/t/z"));
+    let history = (0..1100).map(|version| admin.roster("n/t/a", version, &[admin]));
+    let rosters =
+        [region.root.roster("n/t/z", 1, &[admin, &region.tablet]), admin.roster("n/t/z", 2, &[admin])];
+    let removal = admin.edit("n/t/z", 2, &[], &[key("tablet")]);
+    region.facts.extend(Vec::from_iter(history.chain(rosters).chain([removal])));
+    let (_, admin) = does_not_follow(&region, |_| {});
+    let (device, seen) = (Device::clone(&admin), Arc::new(Mutex::new(Vec::new())));
+    let after_each_commit = seen.clone();
+    admin.on_change(move || {
+        let trust = device.ledger().trust().unwrap();
+        after_each_commit.lock().unwrap().push(trust.looks_allowed(&key("tablet"), &team).unwrap());
+    });
+    copy_late_keeping(&admin, &[key("admin")]);
+    assert!(admin.trust().unwrap().looks_trusted(&key("tablet")).unwrap());
+    let seen = seen.lock().unwrap();
+    assert!(seen.len() > 1 && !seen.contains(&true), "{seen:?}");
+}
+
+#[test]
+fn a_store_that_may_have_lost_its_own_last_roster_asks_about_every_member() {
+    let region = Region::new();
+    let (successor, admin) = does_not_follow(&region, |_| {});
+    assert_eq!(admin.plan_late_copy().unwrap().disputed, []);
+    let store = admin.ledger().store();
+    store.mark_lost_facts(&store.view().unwrap()).unwrap();
+    for _ in 0..2 {
+        meet(&admin, &successor);
+    }
+    let plan = copy_late_keeping(&admin, &[key("admin")]);
+    assert!(plan.disputed.iter().any(|one| one.key == key("tablet")));
+    meet_and_follow(&admin, &successor);
+    let allowed = ["admin", "tablet"].map(|name| successor.is_allowed(&key(name), &scope(TEAM)).unwrap());
+    assert_eq!(allowed, [true, false]);
 }
 
 #[test]

@@ -62,7 +62,9 @@ impl Fleet {
 
     fn phone(&self, owner: &Member, facts: &[Fact]) -> Phone {
         let all = [&self.successor, &self.alma, &self.sam].into_iter().chain(&self.members);
-        Phone::caught_up(owner).holding(&Vec::from_iter(all.flat_map(|one| one.chain.clone()))).holding(facts)
+        Phone::with_whole_past(owner)
+            .holding(&Vec::from_iter(all.flat_map(|one| one.chain.clone())))
+            .holding(facts)
     }
 
     /// A device that joins after the leaver's revocation, and so holds only the copies of what was `known`.

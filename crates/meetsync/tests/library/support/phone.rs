@@ -53,6 +53,17 @@ impl Phone {
         Self::on(disk, owner, settings())
     }
 
+    /// A device that counts as caught up, and whose key has never had another store.
+    pub fn with_whole_past(owner: &Member) -> Self {
+        let disk = Arc::new(MemoryDisk::default());
+        let device = Device::join(Platform::on(disk.clone()), owner.identity(), settings()).unwrap();
+        let (ledger, store) = (device.ledger(), device.ledger().store());
+        store.mark_caught_up(&store.view().unwrap()).unwrap();
+        ledger.stamps().mark_vouched_for(store);
+        drop(device);
+        Self::on(disk, owner, settings())
+    }
+
     fn open(
         disk: Arc<dyn Disk>,
         second_disk: Option<Arc<dyn Disk>>,

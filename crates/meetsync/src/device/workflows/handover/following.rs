@@ -9,12 +9,13 @@ use super::chains::Chains;
 use super::facts_to_copy::{Draft, FactsToCopy};
 use super::late_rosters::{LateTeam, require_decided};
 use super::{
-    Drafted, FACTS_PER_COMMIT, MemberDecision, Takeover, consent, is_sure_of, permits, require_for,
-    team_and_version,
+    Drafted, FACTS_PER_COMMIT, MemberDecision, Takeover, consent, enrollments_last, is_sure_of, permits,
+    require_for, team_and_version,
 };
 use crate::device::{Device, Error, Staleness};
 use crate::fact::{Basis, Body, Fact, Key, Role, Scope};
 use crate::freshness::AnswerContext;
+use crate::ingest::LedgerView;
 use crate::trust::{Grant, Trust};
 
 /// Copies of what is cut off, and the grants of the live chain under which they would be signed.
@@ -86,7 +87,7 @@ impl Device {
 
     /// Whether [`Device::plan_late_copy`] has anything to show, as far as this device has heard. It works when stale.
     pub fn has_late_copy(&self) -> Result<bool, Error> {
-        Ok(self.draft_late_copy(&self.trust()?)?.is_some())
+        Ok(self.draft_late_copy(&self.read()?)?.is_some())
     }
 
     /// Tells a compaction which cut-off facts a late copy may yet need: this device's own, and the rosters and edits of
@@ -141,7 +142,7 @@ impl Device {
     }
 
     /// Drafts a late copy under one chain only, since the device then follows the other chains by itself.
-    fn draft_late_copy(&self, trust: &Trust) -> Result<Option<LateCopy>, Error> {
+    fn draft_late_copy(&self, trust: &LedgerView) -> Result<Option<LateCopy>, Error> {
         let (own, chains) = (self.key(), Chains::of(trust, &self.key())?);
         for grants in self.chains_to_follow(trust, &chains)? {
             let cut_off = chains.cut_off_before(trust, &grants[0])?;
@@ -216,7 +217,7 @@ impl Device {
     }
 
     fn sign_drafts(&self, drafts: Vec<Draft>) -> Result<(), Error> {
-        for drafts in &drafts.into_iter().chunks(FACTS_PER_COMMIT) {
+        for drafts in &enrollments_last(drafts).chunks(FACTS_PER_COMMIT) {
             self.keep_all(&drafts.map(|draft| self.sign_draft(draft)).collect::<Result<Vec<_>, _>>()?)?;
         }
         Ok(())

@@ -11,6 +11,7 @@ use super::{DisputedMember, Drafted, MemberDecision, team_and_version};
 use crate::device::{CallerError, Device, Error};
 use crate::fact::{Body, Change, FactId, Key, Roster, RosterEdit, Scope};
 use crate::history::Membership;
+use crate::ingest::LedgerView;
 use crate::trust::{Grant, Trust};
 
 /// A team with cut-off rosters or edits that have yet to be recovered.
@@ -26,7 +27,7 @@ impl Device {
     /// Takes out of `drafts` the rosters that cannot be copied, and names the teams that have something to recover.
     pub(super) fn late_teams(
         &self,
-        trust: &Trust,
+        trust: &LedgerView,
         originals: &FactsToCopy,
         grants: &[Grant],
         drafts: &mut Vec<Draft>,
@@ -84,7 +85,15 @@ impl Device {
         let mut all = Drafted { drafts, ..Drafted::default() };
         for (team, LateTeam { via, latest, is_displaced, next_version }) in teams {
             let now = trust.apparent_roster(team)?;
-            let memberships = trust.memberships(latest, now.as_ref(), &self.key())?;
+            let mut memberships = trust.memberships(latest, now.as_ref(), &self.key())?;
+            // A restored store may lack a later roster of its own. That one is cut off, so no peer brings it back.
+            if !self.store().is_made_with(&self.key()) {
+                for (key, membership) in &mut memberships {
+                    if *membership == Membership::Belongs && !trust.is_revoked(key)? {
+                        *membership = Membership::Disputed;
+                    }
+                }
+            }
             let disputed = memberships.iter().filter(|(_, membership)| *membership == Membership::Disputed);
             let disputed =
                 disputed.map(|(key, _)| DisputedMember { team: team.clone(), key: *key }).collect_vec();

@@ -136,7 +136,8 @@ impl Device {
     ) -> Result<Takeover, Error> {
         let drafted = as_planned()?;
         let takeover = self.describe(author, &drafted)?;
-        let facts: Vec<_> = drafted.drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
+        let facts: Vec<_> =
+            enrollments_last(drafted.drafts).map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
         as_planned()?;
         for facts in facts.chunks(FACTS_PER_COMMIT) {
@@ -273,6 +274,12 @@ impl Device {
     fn sign_draft(&self, Draft { via, date, body }: Draft) -> Result<Fact, Error> {
         Ok(Author { signer: &*self.0.identity.signer, network: self.network(), via }.sign(date, body)?)
     }
+}
+
+/// The order in which to commit copies. If a kill leaves only some, no key is trusted by its copy while the copy of the
+/// roster that removes it is missing.
+fn enrollments_last(drafts: Vec<Draft>) -> impl Iterator<Item = Draft> {
+    drafts.into_iter().sorted_by_key(|draft| matches!(draft.body, Body::Enrollment(_)))
 }
 
 /// The enrollment of `key` by `leaver`, if `successor` could take that over.
