@@ -82,8 +82,10 @@ impl RevocationWal {
         let is_crowded = is_anew && is_worth_emptying(&state.contents);
         drop(state);
 
+        // A record may have been written since `view` was taken, and then rightly knows of a longer log.
+        let log_end = store.view()?.end();
         let (lacking, mut failed) = self.find_lacking(host, &view, &records)?;
-        if has_lost || lacking.iter().any(|(_, record)| record.log_end() > view.end()) {
+        if has_lost || lacking.iter().any(|(_, record)| record.log_end() > log_end) {
             store.mark_lost_facts(&view)?;
         }
         let (count, charges) = (lacking.len(), is_crowded.then(|| charges_of(&view, &records)));

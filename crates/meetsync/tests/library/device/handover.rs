@@ -771,8 +771,8 @@ fn a_store_that_may_have_lost_its_own_last_roster_asks_about_every_member() {
     assert_eq!(admin.plan_late_copy().unwrap().disputed, []);
     let store = admin.ledger().store();
     store.mark_lost_facts(&store.view().unwrap()).unwrap();
-    for _ in 0..2 {
-        meet(&admin, &successor);
+    for witness in [&successor, &region.phone(&region.root), &successor] {
+        meet(&admin, witness);
     }
     let plan = copy_late_keeping(&admin, &[key("admin")]);
     assert!(plan.disputed.iter().any(|one| one.key == key("tablet")));
