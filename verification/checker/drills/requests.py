@@ -24,6 +24,7 @@ def add_phone(program: str, folder: Path, admin: Path) -> str:
     It gets no ballast, which would take 96 MiB more."""
     key: str = enroll(program, folder, admin, "device", TEAM)
     (folder / "config.toml").write_text("disk_ballast_bytes = 0\n")
+    (folder / "store/linked-by-a-lab").touch()
     for file in folder.glob("store*/home-*"):
         subprocess.run(["fallocate", "--dig-holes", file], check=True)
     return key

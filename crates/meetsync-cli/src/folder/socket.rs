@@ -7,6 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::PathBuf;
 
+use meetsync::platform::with_room_from_ballast;
+
 use super::{AtPath, DeviceFolder, FolderLock, Result, SOCKET};
 
 impl DeviceFolder {
@@ -25,7 +27,8 @@ impl DeviceFolder {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error).at(&path),
             _ => {}
         }
-        let listener = self.with_address(UnixListener::bind_addr).at(&path)?;
+        let listener =
+            with_room_from_ballast(&self.store(), || self.with_address(UnixListener::bind_addr)).at(&path)?;
         // Until this is done, the folder's own mode keeps others out.
         fs::set_permissions(&path, Permissions::from_mode(0o600)).at(&path)?;
         Ok(listener)

@@ -125,6 +125,7 @@ fn home_name(credentials: &Credentials) -> String {
 
 /// Leaves both files of an empty home their first block, and then a hole up to `size`.
 fn hollow_homes(folder: &DeviceFolder, name: &str, size: u64) -> Result<()> {
+    meetsync::platform::keep_shared(&Folder::read_only(&folder.store())?)?;
     for folder in [folder.store(), folder.path().join(SECOND_FOLDER)] {
         let file = File::options().write(true).open(folder.join(name))?;
         file.set_len(4096).and_then(|()| file.set_len(size)).and_then(|()| file.sync_all())?;

@@ -107,6 +107,10 @@ impl Disk for Watched<dyn Disk> {
     fn mount(&self) -> Option<Vec<u8>> {
         self.inner.mount()
     }
+
+    fn may_share_blocks(&self) -> bool {
+        self.inner.may_share_blocks()
+    }
 }
 
 impl File for Watched<dyn File> {

@@ -4,9 +4,10 @@
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
+use super::system::volume_of;
 use super::{Disk, File, Folder};
 
-/// An empty file, in a store that a lab has made of hard links so that thousands fit on one disk.
+/// An empty file, in a store that a lab has made of hard links and sparse files so that thousands fit on one disk.
 const LINKED_BY_A_LAB: &str = "linked-by-a-lab";
 const OWN_COPY: &str = "own-copy.new";
 
@@ -27,7 +28,7 @@ pub(crate) fn copy(from: &dyn File, len: u64, to: &dyn File) -> io::Result<bool>
 /// Whether what is written to one takes room from the other.
 pub(crate) fn are_on_one_volume(one: &dyn Disk, other: &dyn Disk) -> io::Result<bool> {
     let (Some(one), Some(other)) = (one.path(), other.path()) else { return Ok(false) };
-    Ok(fs::metadata(one)?.dev() == fs::metadata(other)?.dev())
+    Ok(volume_of(one)? == volume_of(other)?)
 }
 
 /// Only for a lab: puts the file `name` of `from` on `to` as well, by a hard link if possible.
@@ -41,9 +42,14 @@ pub(crate) fn share(name: &str, from: &dyn Disk, to: &dyn Disk) -> io::Result<()
     copy(&*source, source.size()?, &*to.create(name)?).map(drop)
 }
 
-/// Has [`unshare`] leave a lab's store alone.
-pub(crate) fn keep_shared(disk: &dyn Disk) -> io::Result<()> {
+/// Marks a lab's store, whose files keep their hard links and their holes.
+#[doc(hidden)]
+pub fn keep_shared(disk: &dyn Disk) -> io::Result<()> {
     disk.create(LINKED_BY_A_LAB).map(drop)
+}
+
+pub(crate) fn is_a_labs(disk: &dyn Disk) -> bool {
+    disk.path().is_some_and(|folder| folder.join(LINKED_BY_A_LAB).exists())
 }
 
 /// Replaces a file that has a second hard link, as the snapshots of release 0.2.0 gave it, by a copy. Nobody may have
@@ -54,7 +60,7 @@ pub(crate) fn unshare(disk: &dyn Disk, name: &str, leave_free: u64) -> io::Resul
         disk.remove(OWN_COPY)?;
     }
     let found = fs::metadata(folder.join(name))?;
-    if found.nlink() <= 1 || folder.join(LINKED_BY_A_LAB).try_exists()? {
+    if found.nlink() <= 1 || is_a_labs(disk) {
         return Ok(());
     }
     if disk.free_bytes()?.saturating_sub(found.len()) < leave_free {

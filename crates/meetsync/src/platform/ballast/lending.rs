@@ -64,6 +64,10 @@ impl Disk for LendingDisk {
     fn mount(&self) -> Option<Vec<u8>> {
         self.disk.mount()
     }
+
+    fn may_share_blocks(&self) -> bool {
+        self.disk.may_share_blocks()
+    }
 }
 
 impl LendingFile {

@@ -8,13 +8,14 @@ mod lending;
 mod pieces;
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, Platform, are_on_one_volume};
+use super::{Disk, Folder, Platform, are_on_one_volume};
 use lending::LendingDisk;
 use pieces::{BLOCK_BYTES, PIECE_BYTES, Pieces};
 
@@ -25,6 +26,8 @@ const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(60);
 const MOST_FREED_IN_VAIN: u64 = 8 * PIECE_BYTES;
 /// The most room that the ballast takes back at once, since the caller waits meanwhile.
 const MOST_TAKEN_BACK: u64 = 8 * PIECE_BYTES;
+/// Room for some thousands of revocations. Each unnamed piece takes a file descriptor.
+const UNNAMED_BYTES: u64 = 16 * PIECE_BYTES;
 
 pub(crate) struct Ballast {
     disk: Arc<dyn Disk>,
@@ -38,6 +41,11 @@ pub(crate) struct Ballast {
     held_bytes: AtomicU64,
     /// The bytes that the ballast has given up since the start, and has not got back.
     lent_bytes: AtomicU64,
+    /// The size of the pieces at the start.
+    found_bytes: u64,
+    /// The size beyond which the ballast does not grow, since a quota or the supply of inodes ends at twice that.
+    ceiling: AtomicU64,
+    may_share_blocks: bool,
     failed_at: Mutex<Option<Duration>>,
 }
 
@@ -45,6 +53,24 @@ pub(crate) struct Ballast {
 #[doc(hidden)]
 pub fn ballast_bytes(store: &dyn Disk) -> u64 {
     pieces::find(store).iter().map(|piece| piece.bytes).sum()
+}
+
+/// Runs `write`, which makes a small file on the volume of the folder `store`. While the disk is too full for that, it
+/// deletes a piece of that store's ballast and runs `write` again. Another process may have the store open.
+#[doc(hidden)]
+pub fn with_room_from_ballast<T>(store: &Path, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let give_up_piece = || Pieces::on(Arc::new(Folder::read_only(store)?), &[0; 32]).remove_last();
+    for _ in 0..MOST_FREED_IN_VAIN / PIECE_BYTES {
+        match write() {
+            Err(error) if is_lack_of_room(&error) && give_up_piece().is_ok() => {}
+            result => return result,
+        }
+    }
+    write()
+}
+
+fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 impl Ballast {
@@ -63,6 +89,9 @@ impl Ballast {
             unhurried_from: platform.clock.uptime() + wait,
             held_bytes: pieces.bytes().into(),
             lent_bytes: 0.into(),
+            found_bytes: pieces.bytes(),
+            ceiling: u64::MAX.into(),
+            may_share_blocks: platform.disk.may_share_blocks(),
             pieces: pieces.into(),
             failed_at: None.into(),
         });
@@ -97,11 +126,24 @@ impl Ballast {
         if self.failed_at.lock().is_some_and(|at| now < at + WAIT_AFTER_FAILURE) {
             return false;
         }
-        let held = self.held_bytes.load(Relaxed);
-        let may_grow =
-            |free| self.has_room_to_grow(free) && (free < ROOMY_BYTES || now >= self.unhurried_from);
+        let (held, size) = (self.held_bytes.load(Relaxed), self.full_size(size));
+        // The unnamed pieces come first, and do not wait for room to spare, since the named ones may hold no room at all.
+        let lacks_unnamed = held < self.found_bytes + self.unnamed_part(self.found_bytes) && !self.has_lent();
+        let may_grow = |free| {
+            (lacks_unnamed && free >= PIECE_BYTES)
+                || (self.has_room_to_grow(free) && (free < ROOMY_BYTES || now >= self.unhurried_from))
+        };
         held >= size.saturating_add(PIECE_BYTES)
             || (held < size && self.disk.free_bytes().is_ok_and(may_grow))
+    }
+
+    /// How much a ballast of that `size` has in unnamed pieces, on top of that size.
+    fn unnamed_part(&self, size: u64) -> u64 {
+        if self.may_share_blocks { size.min(UNNAMED_BYTES).next_multiple_of(PIECE_BYTES) } else { 0 }
+    }
+
+    fn full_size(&self, size: u64) -> u64 {
+        size.saturating_add(self.unnamed_part(size)).min(self.ceiling.load(Relaxed))
     }
 
     /// The ballast takes at most half of the room above the reserve, since other programs and devices need some too.
@@ -115,16 +157,26 @@ impl Ballast {
         if !self.needs_maintenance(size, now) {
             return false;
         }
-        let result = if pieces.bytes() < size {
+        pieces.most_unnamed = self.unnamed_part(size);
+        let is_new_room = !self.has_lent() && pieces.bytes() < self.full_size(size);
+        let result = if pieces.bytes() < self.full_size(size) {
             self.grow(&mut pieces, PIECE_BYTES).and_then(|()| pieces.sync_last())
         } else {
             pieces.remove_last()
         };
         self.held_bytes.store(pieces.bytes(), Relaxed);
-        if let Err(error) = result {
-            tracing::debug!(%error, "could not bring the ballast to its size");
-            *self.failed_at.lock() = Some(now);
+        let Err(error) = result else { return true };
+        tracing::debug!(%error, "could not bring the ballast to its size");
+        let shows_room = self.disk.free_bytes().is_ok_and(|free| self.has_room_to_grow(free));
+        if is_new_room && shows_room && is_lack_of_room(&error) && self.ceiling.load(Relaxed) == u64::MAX {
+            // The free bytes show neither a quota nor a lack of inodes. Only what has grown since the start goes back, or
+            // each start on a full quota would halve the ballast.
+            let least = self.found_bytes + self.unnamed_part(self.found_bytes);
+            self.ceiling.store((pieces.bytes() / 2).max(least), Relaxed);
+            while pieces.bytes() > self.ceiling.load(Relaxed) && pieces.remove_last().is_ok() {}
+            self.held_bytes.store(pieces.bytes(), Relaxed);
         }
+        *self.failed_at.lock() = Some(now);
         true
     }
 
@@ -139,11 +191,7 @@ impl Ballast {
 
     /// Runs `write`, which needs about so many `bytes`. While the disk is too full for it, it frees room and runs it again.
     fn lend<T>(&self, bytes: u64, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        let lacks_room = |result: &io::Result<T>| {
-            result
-                .as_ref()
-                .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
-        };
+        let lacks_room = |result: &io::Result<T>| result.as_ref().is_err_and(is_lack_of_room);
         let mut result = write();
         if !lacks_room(&result) {
             return result;

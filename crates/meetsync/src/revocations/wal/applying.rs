@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering;
 use itertools::Itertools;
 
 use super::draining::is_worth_emptying;
-use super::unstored_revocations::revoked_name;
+use super::markers::NAMES_IN_MARKER;
+use super::unstored_revocations::{name_of, revoked_name};
 use super::{RevocationWal, WalHost};
 use crate::fact::Fact;
 use crate::platform::work;
 use crate::revocations::{REVOCATIONS, WalRecord};
-use crate::store::{Record, Result, StoreError, Subtree, View};
+use crate::store::{Record, Result, Store, StoreError, Subtree, SubtreeSet, View};
 
 /// Revocations, each with the record that has it.
 type Found = Vec<(Fact, WalRecord)>;
@@ -58,6 +59,32 @@ impl RevocationWal {
     }
 
     pub(super) fn apply_and(&self, host: &impl WalHost, retry: Retry) -> Result<bool> {
+        let applied = self.give_records(host, retry);
+        self.mark_subtrees_if_short(host.store());
+        applied
+    }
+
+    /// If not even the markers have room for every name, one marker names the subtrees in which the revoked keys lie. A
+    /// flood widens only its thief's own entry. After a restart, a key that stands for its subtree counts as one whose
+    /// revocation is unstored, until it is revoked or the operator has handed the revocations in again.
+    fn mark_subtrees_if_short(&self, store: &Store) {
+        let is_short = self.state.lock().copies.has_unmarked();
+        let unstored_revocations = self.unstored_revocations();
+        let Some(view) = is_short.then(|| store.view().ok()).flatten() else { return };
+        let (mut few, all) =
+            (SubtreeSet::default(), self.subtrees_of(unstored_revocations, self.is_alarm(), &view));
+        // A store that cannot be read is no reason for the alarm. The next call tries again.
+        for subtree in all.iter().filter(|subtree| self.is_alarm() || !subtree.is_empty()) {
+            few.insert(subtree, NAMES_IN_MARKER);
+        }
+        let names = few.iter().map(|subtree| subtree.last().map(name_of)).collect::<Option<Vec<_>>>();
+        let copies = &mut self.state.lock().copies;
+        if !few.is_empty() && copies.has_unmarked() {
+            copies.mark_stand_in(names.as_deref());
+        }
+    }
+
+    fn give_records(&self, host: &impl WalHost, retry: Retry) -> Result<bool> {
         let store = host.store();
         let _turn = self.applying.lock();
         let (view, mut state) = (store.view()?, self.state.lock());

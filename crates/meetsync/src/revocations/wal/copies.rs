@@ -1,6 +1,7 @@
 //! Treats the WAL's files as one. A start reads the union of their records, and finds out whether any record is
 //! missing.
 
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,11 +9,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::contents::Contents;
+use super::contents::{Contents, records_of};
 use super::file::count;
+use super::unstored_revocations::revoked_name;
 use crate::fact::NetworkId;
-use crate::platform::{Disk, Job};
-use crate::revocations::{Label, NAMES, REVOCATIONS, Reading, WalFile, WalRecord};
+use crate::platform::{Disk, Job, is_a_labs};
+use crate::revocations::{Label, NAMES, Name, REVOCATIONS, Reading, WalFile, WalRecord};
 use crate::store::{Result, Store, StoreError};
 
 /// A file in the store's folder that says that a WAL has been made. It reveals the loss of all the WAL's files.
@@ -46,10 +48,10 @@ impl Copies {
             !disks[0].open(MADE).is_err_and(|error| error.kind() == ErrorKind::NotFound),
             disks.iter().map(|_| Reading::default()).collect(),
         );
-        let is_alone = disks.len() == 1;
+        let (is_alone, is_labs) = (disks.len() == 1, is_a_labs(&*disks[0]));
         let files = disks
             .into_iter()
-            .map(|disk| WalFile::on(disk, network, room, is_alone).leaving(reserve))
+            .map(|disk| WalFile::on(disk, network, room, is_alone).leaving(reserve).keeping_holes(is_labs))
             .collect();
         Self { files, label: Label::default(), was_made, seen, is_checked: false, unreadable_since: None }
     }
@@ -76,6 +78,7 @@ impl Copies {
             failure = failure.or(reading.failure.take().map(|error| unreadable(file, &error)));
             *seen = reading;
         }
+        self.take_markers(contents);
         let is_lost = failure.is_some() && now >= *self.unreadable_since.get_or_insert(now) + PATIENCE;
         if !self.is_checked {
             self.check(contents.counts(), failure, is_lost)?;
@@ -85,6 +88,38 @@ impl Copies {
             self.give_up_unread();
         }
         Ok(())
+    }
+
+    /// Adds what the markers say, unless a file has the revocations themselves.
+    fn take_markers(&mut self, contents: &mut Contents) {
+        let mut held = None;
+        for marked in self.seen.iter_mut().map(|reading| std::mem::take(&mut reading.marked)) {
+            self.label.loss.is_alarm |= marked.is_alarm;
+            for record in marked.records {
+                let held: &HashSet<Name> = held.get_or_insert_with(|| {
+                    let judged = contents.of_kind(REVOCATIONS).filter(|it| !it.is_unjudged());
+                    judged.filter_map(|it| revoked_name(&it.revocation()?)).collect()
+                });
+                let names = record.names().iter().filter(|name| !held.contains(*name)).copied().collect_vec();
+                records_of(&names, record.origin).for_each(|record| contents.push(record));
+            }
+        }
+    }
+
+    /// Whether some name is neither in any file nor in any marker.
+    pub fn has_unmarked(&self) -> bool {
+        self.files.iter().all(|file| file.markers.is_short())
+    }
+
+    /// Has one marker in each folder hold `names`, which stand for all unstored revocations. `None` stands for the alarm.
+    pub fn mark_stand_in(&mut self, names: Option<&[Name]>) {
+        for file in &mut self.files {
+            if let Err(error) = file.markers.write_stand_in(names, MADE) {
+                tracing::debug!(%error, "could not note that it has declined revocations");
+            }
+        }
+        // The marker may have taken that file.
+        self.was_made = false;
     }
 
     /// Compares the records that were found with the counts that the latest labels need.

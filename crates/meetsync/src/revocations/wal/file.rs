@@ -14,9 +14,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::contents::{bytes_of, merged_names};
+use super::markers::{Marked, Markers};
 use super::unstored_revocations::revoked_name;
 use crate::fact::{Fact, NetworkId};
-use crate::platform::{Disk, File};
+use crate::platform::{Disk, File, has_holes};
 use crate::store::files::CHECKSUM_BYTES;
 use crate::store::{Position, Result, StoreError, files};
 
@@ -250,6 +251,8 @@ pub struct Reading {
     pub is_partial: bool,
     /// The names that were written behind the label after a failed sync.
     pub unsynced: Vec<WalRecord>,
+    /// What the folder's markers say.
+    pub(super) marked: Marked,
     extent: Extent,
     /// Where each of the records ends.
     ends: Vec<u64>,
@@ -281,7 +284,7 @@ impl Reading {
     }
 
     pub(super) fn drop_records(&mut self) {
-        (self.records, self.unsynced, self.ends) = Default::default();
+        (self.records, self.unsynced, self.marked, self.ends) = Default::default();
     }
 
     fn before(&self, end: u64) -> &[WalRecord] {
@@ -330,6 +333,8 @@ pub struct WalFile {
     reserve: u64,
     /// The WAL has no second file. So this one has each record twice, against a flipped bit, and its label is synced.
     is_alone: bool,
+    /// The file has yet to be checked for holes, which hold no room.
+    may_have_holes: bool,
     /// The open file is kept, in case the process has no descriptor left when it is next needed.
     handle: Option<Arc<dyn File>>,
     condition: Condition,
@@ -340,6 +345,10 @@ pub struct WalFile {
     /// The file has the first `saved` of the WAL's records, and those that were `found` in it.
     saved: usize,
     found: HashSet<WalRecord>,
+    pub(super) markers: Markers,
+    /// The file or its markers have the first `marked` of the WAL's records, and those that were `seen` in it.
+    marked: usize,
+    seen: HashSet<WalRecord>,
 }
 
 impl WalFile {
@@ -353,13 +362,17 @@ impl WalFile {
 
     fn named(disk: Arc<dyn Disk>, name: String, room: u64, is_alone: bool) -> Self {
         let size = FIRST_RECORD + (room << u8::from(is_alone));
-        let (handle, label, saved, found) = Default::default();
+        let (handle, label, saved, found, marked, seen) = Default::default();
         Self {
+            markers: Markers::on(disk.clone(), name.clone()),
+            marked,
+            seen,
             disk,
             name,
             size,
             reserve: 0,
             is_alone,
+            may_have_holes: true,
             handle,
             condition: Condition::Unread,
             label,
@@ -371,6 +384,10 @@ impl WalFile {
 
     pub(super) fn leaving(self, reserve: u64) -> Self {
         Self { reserve, ..self }
+    }
+
+    pub(super) fn keeping_holes(self, keeps_holes: bool) -> Self {
+        Self { may_have_holes: !keeps_holes, ..self }
     }
 
     /// Adds to the file `name` on `to` the records and the losses of the file of that name on `from`.
@@ -415,6 +432,13 @@ impl WalFile {
 
     /// Reads the file. One that is not there counts as empty. After a failed read, its condition is unchanged.
     pub fn read(&mut self) -> Reading {
+        match if self.is_read() { Ok(Marked::default()) } else { self.markers.read() } {
+            Ok(marked) => Reading { marked, ..self.read_records() },
+            Err(error) => Reading { failure: Some(error.into()), is_partial: true, ..Reading::default() },
+        }
+    }
+
+    fn read_records(&mut self) -> Reading {
         let file = match self.disk.open(&self.name) {
             Ok(file) => file,
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -432,6 +456,7 @@ impl WalFile {
             let is_durable =
                 bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
             self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
+            self.seen = reading.records.iter().filter(|_| !is_durable).cloned().collect();
             let is_written =
                 |it: &Label| it.loss == Loss::default() && it.to_sector(reading.extent) == labels;
             self.label = reading.label.filter(is_written).map(|label| (label, reading.extent));
@@ -459,13 +484,20 @@ impl WalFile {
         }
     }
 
-    /// Adds to the file the records of `all` that it lacks, with one sync.
+    /// Adds to the file the records of `all` that it lacks, with one sync. If that fails, the markers get their names.
     pub fn save(&mut self, label: Label, all: &[WalRecord]) -> Result<()> {
-        match self.save_once(label, all) {
+        let saved = match self.save_once(label, all) {
             // A file system that copies on write has no use for the zeros, and needs their room.
             Err(StoreError::Full) if self.drop_zeros().is_ok() => self.save_once(label, all),
             saved => saved,
+        };
+        if saved.is_err() {
+            let new = all.iter().skip(std::mem::replace(&mut self.marked, all.len()));
+            new.filter(|it| !self.found.contains(it) && !self.seen.contains(it))
+                .for_each(|it| self.markers.add(it));
+            self.markers.write(label.loss.is_alarm);
         }
+        saved
     }
 
     /// As [`Self::save`], but a file that takes no write is replaced, and a truncated file gets its room back.
@@ -477,9 +509,13 @@ impl WalFile {
     }
 
     /// Preallocates the file's room by writing zeros. It fails if the disk lacks the space.
-    pub fn pad(&self) -> Result<()> {
+    pub fn pad(&mut self) -> Result<()> {
         let file = self.handle.as_ref().filter(|_| self.condition == Condition::Sound);
         let file = file.ok_or(StoreError::Full)?;
+        if self.may_have_holes && has_holes(&*self.disk, &self.name)? && file.size()? > self.extent.end {
+            file.truncate(self.extent.end)?;
+        }
+        self.may_have_holes = false;
         let size = file.size()?;
         // The file has been the WAL's only one, as while a store is provisioned, and so has twice the room.
         if size == 2 * self.size - FIRST_RECORD && self.extent.end == FIRST_RECORD {
@@ -526,6 +562,8 @@ impl WalFile {
     pub fn rewrite(&mut self, label: Label, all: &[WalRecord], in_place: bool) -> Result<()> {
         let file = self.open();
         self.give_up();
+        // The save before the rewrite has seen to the markers.
+        self.marked = all.len();
         let Some(file) = file?.filter(|_| in_place) else { return self.save(label, all) };
         let blank = Label { needed: [0; 2], ..label }.to_bytes(Extent::default());
         file.write_at(&blank, 0).and_then(|()| file.sync())?;
@@ -595,6 +633,8 @@ impl WalFile {
     fn note_saved(&mut self, all: &[WalRecord], extent: Extent) {
         (self.condition, self.label, self.extent) = (Condition::Sound, None, extent);
         (self.saved, self.found) = (all.len(), HashSet::new());
+        (self.marked, self.seen) = (all.len(), HashSet::new());
+        self.markers.clear();
     }
 
     /// Opens the file again by its name, since it may have been removed or truncated. `None` if it must be created

@@ -6,7 +6,7 @@
 //! index and the sums even if the log is full. While another writer holds the commit lock, the revocation counts even
 //! before that (`ahead`). Maintenance copies the WAL's revocations to the log, and empties the WAL (`draining`).
 //!
-//! If a revocation has no room, the WAL keeps only its key's name. Such a revocation is **unstored**
+//! If a revocation has no room, the WAL keeps only its key's name, if need be in the name of an empty file (`markers`). Such a revocation is **unstored**
 //! (`unstored_revocations`), and so is one that the store cannot take. A device is **well** once each revocation in its
 //! WAL is either in force or known to be unstored. Until then the device answers nothing. `journal/decisions/home.md`
 //! has the reasons.
@@ -19,6 +19,7 @@ mod draining;
 pub(super) mod file;
 mod keeping;
 mod lacked;
+mod markers;
 mod unstored_revocations;
 
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use parking_lot::Mutex;
 
 use super::{FolderStamps, Origin, WalRecord};
 use crate::fact::{Fact, Key, NetworkId, Verified, VerifyError};
-use crate::platform::{Clock, Disk, Job, beside};
+use crate::platform::{Clock, Disk, Job, Rank, RankedMutex, beside};
 use crate::store::{Generation, Result, Store, StoreError, View};
 use ahead::Ahead;
 use contents::Contents;
@@ -68,8 +69,8 @@ pub(crate) struct RevocationWal {
     clock: Arc<dyn Clock>,
     /// Whether the files are synced side by side.
     may_spawn: bool,
-    /// This lock is never held while the store is read or written.
-    state: Mutex<State>,
+    /// A thread that holds this lock waits for no lock of the store.
+    state: RankedMutex<State>,
     /// This lock is held while records are put in force or dropped. It is taken before the store's lock.
     applying: Mutex<()>,
     // Questions read the fields below, and must not wait for a sync.
@@ -111,7 +112,10 @@ impl RevocationWal {
     ) -> Self {
         let (contents, copies) =
             (Contents::new(room), Copies::on(disks, network, room.iter().sum(), reserve));
-        let state = State { copies, contents, given_to: None, new: Vec::new() }.into();
+        let state = RankedMutex::new(
+            Rank::WriteAheadLog,
+            State { copies, contents, given_to: None, new: Vec::new() },
+        );
         let (applying, is_alarm, is_whole, unstored_revocations, places, unapplied, due_at, is_behind) =
             Default::default();
         let applied_in = NEVER.into();

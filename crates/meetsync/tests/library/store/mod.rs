@@ -14,6 +14,7 @@ mod notices;
 mod packing;
 mod pending;
 mod power_cuts;
+mod real_room;
 mod room_for_copies;
 mod second_copy;
 mod shared_second_copy;

@@ -4,6 +4,7 @@ mod counting;
 mod damage;
 mod handing_on;
 mod many_harms;
+mod markers;
 mod names_only;
 mod room;
 

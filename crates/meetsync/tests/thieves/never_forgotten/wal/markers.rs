@@ -1,0 +1,172 @@
+//! A file of the write-ahead log that takes no write leaves the keys' names in the names of empty files.
+
+use std::io;
+
+use meetsync::Error;
+use meetsync::platform::File;
+
+use super::*;
+
+/// A disk without a free inode, on which files can still be renamed.
+struct NoNewFiles(FaultyDisk);
+
+impl Disk for NoNewFiles {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        Err(ErrorKind::StorageFull.into())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+
+    fn mount(&self) -> Option<Vec<u8>> {
+        self.0.mount()
+    }
+}
+
+impl Scene {
+    /// No write finds room, whatever the device deletes, as when a snapshot holds all its blocks.
+    fn take_no_write(&self, folder: usize) {
+        self.disks[folder].fail_writes_after(0, ErrorKind::StorageFull);
+    }
+
+    fn tablet(&self, history: &[Fact]) -> Device {
+        let identity = self.net.teams[21][4].identity();
+        let tablet =
+            open_caught_up(self.platform(self.own_disks()), &self.net.root, identity, self.settings.clone());
+        give(&tablet, &[&self.net.enrollments(), history].concat());
+        tablet
+    }
+
+    fn markers(&self) -> usize {
+        let names = self.disks.iter().flat_map(|disk| disk.list().unwrap());
+        names.filter(|name| name.starts_with("home-") && name.matches('-').count() == 2).count()
+    }
+
+    /// What it says of each of `keys` once it has met three witnesses that have not heard.
+    fn answers(&self, tablet: &Device, history: &[Fact], keys: &[&Member]) -> Vec<Option<bool>> {
+        for witness in [&self.net.teams[22][4], &self.net.teams[8][4], &self.net.teams[21][0]] {
+            meet(&self.net.device(witness, history), tablet);
+        }
+        let answer = |key: &&Member| match tablet.is_trusted(&key.key()) {
+            Err(Error::Stale(Staleness::RevocationDeclined { .. })) => None,
+            answer => Some(answer.unwrap()),
+        };
+        keys.iter().map(answer).collect()
+    }
+}
+
+#[test]
+fn revocations_that_no_file_took_are_refused_after_a_kill_and_a_meeting_cures_that() {
+    for has_room_at_start in [false, true] {
+        let scene = Scene::new();
+        let (net, admin) = (&scene.net, &scene.net.teams[1][0]);
+        let lost = Vec::from_iter((0..40).map(|_| net.enroll(admin, Role::Device)));
+        let history = Vec::from_iter(lost.iter().map(Member::enrollment));
+        let revocations = Vec::from_iter(lost.iter().map(|key| net.revoke(admin, key)));
+        let (tablet, carrier) = (scene.tablet(&history), net.device(&net.teams[20][4], &history));
+        (0..2).for_each(|folder| scene.take_no_write(folder));
+        for some in revocations.chunks(5) {
+            give(&carrier, some);
+            meet(&carrier, &tablet);
+        }
+        assert_eq!(count_held(&tablet, &revocations), 0, "the fault is too mild to test anything");
+        drop(tablet);
+        for disk in &scene.disks {
+            disk.recover_from(DiskFault::PowerLoss);
+        }
+        drop(scene.start_on(scene.own_disks()));
+        if has_room_at_start {
+            scene.disks.iter().for_each(FaultyDisk::stop_failing);
+        }
+        let tablet = scene.start_on(scene.own_disks());
+        scene.make_room(&tablet);
+        let keys = Vec::from_iter(lost.iter().chain([admin]));
+        assert_eq!(scene.answers(&tablet, &history, &keys), [vec![None; 40], vec![Some(true)]].concat());
+
+        meet(&carrier, &tablet);
+        scene.make_room(&tablet);
+        let answers = scene.answers(&tablet, &history, &keys);
+        assert_eq!((answers, scene.markers()), ([vec![Some(false); 40], vec![Some(true)]].concat(), 0));
+    }
+}
+
+#[test]
+fn a_revocation_that_the_second_folder_missed_is_refused_after_a_wipe() {
+    let scene = Scene::new();
+    let tablet = scene.tablet(&[]);
+    scene.take_no_write(1);
+    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
+    drop(tablet);
+    let keys = [scene.stolen(), &scene.net.teams[1][3]];
+    let tablet = scene.start_on(scene.own_disks());
+    assert!(is_revoked(&tablet, scene.stolen()) && tablet.status().unwrap().partly_stale.is_none());
+    drop(tablet);
+
+    scene.disks[1].stop_failing();
+    scene.disks[0].restore(Default::default());
+    assert_eq!(scene.answers(&scene.start_on(scene.own_disks()), &[], &keys), [None, Some(true)]);
+}
+
+#[test]
+#[should_panic(expected = "it trusts the revoked key")] // Known issue: bug 11215.
+fn so_is_one_if_that_folder_made_no_new_file_either() {
+    let scene = Scene::new();
+    drop(scene.tablet(&[]));
+    let [store, second] = scene.disks.clone();
+    let tablet = scene.start_on([Arc::new(store), Arc::new(NoNewFiles(second))]);
+    scene.take_no_write(1);
+    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
+    drop(tablet);
+
+    scene.disks[1].stop_failing();
+    scene.disks[0].restore(Default::default());
+    assert!(
+        !scene.comes_to_trust(&scene.start_on(scene.own_disks()), &[], scene.stolen()),
+        "it trusts the revoked key"
+    );
+}
+
+#[test]
+fn without_any_new_file_a_flood_stops_only_its_thiefs_subtree_and_hides_no_other_revocation() {
+    let scene = Scene::new();
+    let (net, thief) = (&scene.net, &scene.net.teams[2][4]);
+    let (history, junk) = scene.junk(thief, Role::Subkey, 100);
+    drop(scene.tablet(&history));
+    let tablet = scene.start_on(scene.disks.clone().map(|disk| Arc::new(NoNewFiles(disk)) as _));
+    (0..2).for_each(|folder| scene.take_no_write(folder));
+    scene.flood(&tablet, &junk);
+    scene.flood(&tablet, &scene.revocation());
+    drop(tablet);
+
+    scene.disks.iter().for_each(FaultyDisk::stop_failing);
+    let tablet = scene.start_on(scene.own_disks());
+    let keys = [scene.stolen(), thief, &net.teams[2][3], &net.teams[1][3]];
+    assert_eq!(scene.answers(&tablet, &history, &keys), [None, None, Some(true), Some(true)]);
+
+    give(&tablet, &[&junk[..], &scene.revocation()].concat());
+    tablet.declare_handed_in_again().unwrap();
+    drop(tablet);
+    let answers = scene.answers(&scene.start_on(scene.own_disks()), &history, &keys);
+    assert_eq!(answers, [false, true, true, true].map(Some));
+}
