@@ -82,7 +82,7 @@ fn follow_wal(ledger: &Ledger, view: &View) {
 fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Result<()> {
     let (store, after) = (ledger.store(), Arc::clone(commit.view()));
     let new = new_revocations(before, commit)?;
-    let appended = ledger.stamps().first_round(store, Vec::new(), || commit.append());
+    let appended = ledger.stamps().first_round(store, Vec::new(), commit.wait_for_log());
     // The second copy's checkpoint must not be ahead of the log on disk, so the copy cannot be written in the first
     // round.
     let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying(&after)).flatten();

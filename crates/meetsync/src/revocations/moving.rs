@@ -22,16 +22,17 @@ use crate::platform::{
     Disk, FOLDER_STAMP, Folder, FormerFolderError, FormerPlace, Platform, Pointer, SecondFolder, Volume,
     resolved,
 };
-use crate::store::{Result, carry_over_acknowledgement, files, remove_if_there};
+use crate::store::{NAMES_MISSING, Result, carry_over_acknowledgement, files, remove_if_there};
 
 /// How the names of the files with revocations begin. The app may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files in the second folder, in any release.
-const WITHOUT_REVOCATIONS: [&str; 10] = [
+const WITHOUT_REVOCATIONS: [&str; 11] = [
     FOLDER_STAMP,
     MOVING,
     LAST_PATH,
     ACKNOWLEDGEMENT,
+    NAMES_MISSING,
     "at-rest",
     "room-for-note",
     "awaited",
@@ -78,7 +79,8 @@ impl Platform {
 
     /// Gives up the second copy's former folder, which ends a [`FormerFolderError`]. Call it only once a person has
     /// confirmed that the folder is gone for good. It copies all that can be read to `never_restored`, or else beside
-    /// the store, and deletes nothing in the former folder.
+    /// the store, and deletes nothing in the former folder. Open the device right afterwards, since only a start fills
+    /// the new folder from the store.
     ///
     /// **Revocations that only the former folder has are forgotten.** Never open the device with that folder again,
     /// since it would vouch for an image of the store from before the move.
@@ -159,6 +161,8 @@ fn follow(
                 Err(error) if if_amiss == IfAmiss::Abandon && FormerFolderError::is_cause_of(&error) => {
                     // The copy here may lack revocations, so its stamp must not vouch for it in place of a lost store.
                     remove_if_there(&**second, FOLDER_STAMP).map_err(io::Error::other)?;
+                    // It may lack names of rosters too, until a start has filled them in from a sound store.
+                    second.create(NAMES_MISSING)?;
                     second.sync_names().map(|()| true)
                 }
                 taken => taken,
@@ -440,7 +444,10 @@ fn take_files(
     let failures = names.iter().filter_map(|name| take(name).err()).collect_vec();
     failures.into_iter().next().map_or(Ok(()), Err)?;
     let others = if is_latest { list(former)? } else { Vec::new() };
-    for name in others.iter().filter(|name| tells_of_missed_facts(name) && !present.contains(name)) {
+    // A move that failed may have left these files here, and the device has then gone on with the former folder.
+    let written = |folder: &Path, name| fs::metadata(folder.join(name)).and_then(|file| file.modified()).ok();
+    let is_newer = |name| written(former, name) > written(place, name);
+    for name in others.iter().filter(|name| tells_of_missed_facts(name) && is_newer(*name)) {
         // The store has these files too, unless it has just been wiped or restored.
         let copied = copy(name).and_then(|()| Ok(second.sync_names()?));
         copied.unwrap_or_else(
@@ -448,13 +455,13 @@ fn take_files(
         );
     }
     if has_moved && !names.is_empty() {
-        carry_over_acknowledgement(store, &Folder::read_only(former)?, &**second)?;
+        carry_over_acknowledgement(store, &Folder::read_only(former)?, &**second, is_latest)?;
     }
     Ok(!names.is_empty())
 }
 
 fn tells_of_missed_facts(name: &str) -> bool {
-    ["awaited", "gap"].contains(&name) || is_gap_marker(name)
+    ["awaited", "gap", NAMES_MISSING].contains(&name) || is_gap_marker(name)
 }
 
 fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<()> {

@@ -19,6 +19,7 @@ use super::error::{Result, StoreError, damaged};
 use super::log::{LogChecksum, Position, Record};
 use super::view::View;
 use crate::fact::Fact;
+use crate::platform::RankedGuard;
 use crate::platform::phase::{is_timed, phase};
 use crate::platform::right_of_way::{self, RightOfWay};
 
@@ -225,7 +226,7 @@ pub struct Commit<'a> {
 /// Records that are durable in the log, and that the head does not count yet.
 pub struct Appended<'c> {
     commit: &'c Commit<'c>,
-    appender: parking_lot::MappedMutexGuard<'c, Appender>,
+    appender: RankedGuard<'c, Appender>,
     written: Written,
 }
 
@@ -245,12 +246,19 @@ impl Commit<'_> {
 
     /// The first of the log's two syncs.
     pub fn append(&self) -> Result<Appended<'_>> {
-        let mut appender = MutexGuard::try_map(self.store.appender.lock(), Option::as_mut)
-            .map_err(|_| damaged("the log is not open"))?;
-        self.view.check()?;
-        let written = self.with_reserve(|| appender.append_after_tail(&self.view.log, &self.bytes));
-        let written = self.store.watch_files(written)?;
-        Ok(Appended { commit: self, appender, written })
+        self.wait_for_log()()
+    }
+
+    /// Takes the log's lock, and returns the rest of [`Self::append`], which may then run under a later lock.
+    pub fn wait_for_log<'c>(&'c self) -> impl FnOnce() -> Result<Appended<'c>> {
+        let appender = self.store.appender.lock().into_some();
+        move || {
+            let mut appender = appender.ok_or_else(|| damaged("the log is not open"))?;
+            self.view.check()?;
+            let written = self.with_reserve(|| appender.append_after_tail(&self.view.log, &self.bytes));
+            let written = self.store.watch_files(written)?;
+            Ok(Appended { commit: self, appender, written })
+        }
     }
 
     /// As [`Self::append`], for revocations that the WAL takes too. It neither waits for the log nor uses the disk's
@@ -261,7 +269,7 @@ impl Commit<'_> {
             .appender
             .try_lock()
             .filter(|_| !self.store.needs_reserve_for(self.bytes.len() as u64))?;
-        let mut appender = MutexGuard::try_map(free, Option::as_mut).ok()?;
+        let mut appender = free.into_some()?;
         let written = self.store.watch_files(appender.append_after_tail(&self.view.log, &self.bytes)).ok()?;
         Some(Appended { commit: self, appender, written })
     }

@@ -1,15 +1,18 @@
-//! Tells an old copy of the store from a store that was only moved, by the second folder's
-//! [acknowledgement](super::head).
+//! Decides at a start whether this store continues the last one, by the second folder's [acknowledgement](super::head).
 //!
 //! The acknowledgement goes on showing a loss until that loss is mended. A commit first replaces it by one that names
 //! no store, and then by one that is ahead of the old copy. So it shows the loss again if the same copy is restored
 //! once more, which erases the manifest's record of the loss.
 
+use std::cmp::Ordering;
+
 use super::appender::Appender;
 use super::error::{Result, damaged};
 use super::head::Head;
+use super::log::LogChecksum;
 use super::manifest::Manifest;
-use super::{ManifestCache, Store, View, files, roster_names};
+use super::roster_names::{Check, NamesFile, Summary};
+use super::{ManifestCache, Store, View, files, unfinished};
 use crate::platform::Disk;
 
 const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had acknowledged";
@@ -17,12 +20,83 @@ const OLD_COPY: &str = "this store is an old copy, and lacks facts that it had a
 /// the other store has run in between, and this one lacks what the other acknowledged.
 const PAIRED: &str = "paired";
 
+/// How a store relates to the one that last ran with its second folder.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Continuity {
+    /// The second folder has this store's head, or says nothing against it. There is no other head to replace.
+    Settled,
+    /// The second folder's head is an earlier point of this log.
+    Continues,
+    /// That head is of this store, but the log has been rewritten since, or cannot be read there.
+    Unproven,
+    /// This store has rightly taken another's place, and may lack some of its rosters.
+    Replaces,
+    /// This store lacks facts that the device has acknowledged.
+    Lacks,
+    /// The same, and its log is the shorter one.
+    FallsShort,
+}
+
 impl Store {
-    /// Notes a loss if the second folder knows of a longer log. The store is sound, and needs no repair.
-    pub(super) fn notice_old_log(&self, manifest: &mut Manifest, appender: &mut Appender) -> Result<()> {
-        let own = appender.head();
-        let other = Head::known_to(self.options.second_disk.as_deref()).filter(|known| *known != own);
-        if other.is_some_and(|other| other.store == own.store && other.end > own.end) {
+    /// The one place that decides this. `own` is the head of `view`, and `second` is what the second folder says.
+    fn continuity_of(
+        &self,
+        manifest: &Manifest,
+        view: &View,
+        own: Head,
+        (second, summary): (Option<Head>, Summary),
+    ) -> Result<Continuity> {
+        // Only a fresh key, or catching up, shows that a new store has lost nothing that matters.
+        let successor = match manifest.caught_up || manifest.made_with.is_some() {
+            true => Continuity::Replaces,
+            false => Continuity::Lacks,
+        };
+        let Some(second) = second else {
+            let is_new = summary.check(own.store) != Check::Done && unfinished::is_untried(&*self.disk)?;
+            return Ok(if is_new { successor } else { Continuity::Settled });
+        };
+        Ok(match second {
+            _ if second == own => Continuity::Settled,
+            Head { store, .. } if store != own.store && files::is_there(&*self.disk, PAIRED)? => {
+                Continuity::Lacks
+            }
+            Head { store, end: 0, .. } if store != own.store => Continuity::Replaces,
+            Head { store, .. } if store != own.store => successor,
+            Head { end: 0, .. } => Continuity::Continues,
+            Head { end, .. } if end > own.end => Continuity::FallsShort,
+            Head { end, log_checksum, .. }
+                if end <= manifest.rebuilt_at || log_checksum == LogChecksum::default() =>
+            {
+                Continuity::Unproven
+            }
+            Head { end, log_checksum, .. } => match view.log.last_checksum_before(end) {
+                Ok(found) if found == log_checksum => Continuity::Continues,
+                Ok(_) => Continuity::Lacks,
+                Err(_) => Continuity::Unproven,
+            },
+        })
+    }
+
+    /// Compares a store that has just been loaded with the second folder, before any commit can overwrite that folder's
+    /// head. If the folder cannot be read, that is left to [`Self::notice_other_log`].
+    pub(super) fn notice_old_log(
+        &self,
+        manifest: &mut Manifest,
+        view: &View,
+        appender: &mut Appender,
+    ) -> Result<()> {
+        let second = self.options.second_head.as_ref().filter(|_| self.continuity.lock().is_none());
+        let Some((second, said)) = second.and_then(|second| Some((second, second.summary()?))) else {
+            return Ok(());
+        };
+        let (own, is_other_store) = (appender.head(), said.0.is_none_or(|head| head.store != manifest.id));
+        let continuity = self.continuity_of(manifest, view, own, said)?;
+        match continuity {
+            Continuity::Settled | Continuity::Continues => {}
+            _ if is_other_store => second.demand(own.store, Check::AfterReplacing),
+            _ => second.demand(own.store, Check::NamesOnly),
+        }
+        if continuity == Continuity::FallsShort {
             tracing::warn!("{OLD_COPY}, so it must catch up again");
             appender.is_second_folder_ahead = true;
             if !manifest.losses.is_unmended {
@@ -31,38 +105,48 @@ impl Store {
                 *self.manifest_cache.write() = ManifestCache::of(manifest);
             }
         }
-        *self.other_acknowledgement.lock() = other;
+        *self.continuity.lock() = Some(continuity);
         Ok(())
     }
 
-    /// Records a loss if the second folder knows of another store, or if this store is a copy and the second folder
-    /// knows of a log that continued differently. A store that is new, or has just been provisioned, has rightly taken
-    /// the other's place.
-    pub(crate) fn notice_other_log(&self, view: &View, has_broken_stamp: bool) -> Result<()> {
-        let other = *self.other_acknowledgement.lock();
-        if let Some(other) = other {
-            if self.has_unmended_loss() {
-                return Ok(());
-            }
-            let is_displaced = other.store != self.lineage().store && files::is_there(&*self.disk, PAIRED)?;
-            let is_copy = self.is_copy || has_broken_stamp;
-            if is_displaced || (is_copy && !other.fits(&*self.disk, &self.manifest.lock())?) {
-                tracing::warn!("{OLD_COPY}, so it must catch up again");
-                return self.mark_lost_facts(view);
-            }
+    /// Acts on that comparison: it records a loss, or else has the second folder name this store. It fails while the
+    /// second folder's head cannot be read, since that head may show a loss.
+    pub(crate) fn notice_other_log(&self, view: &View) -> Result<()> {
+        let Some(second) = &self.options.second_head else { return Ok(()) };
+        if self.continuity.lock().is_none() {
+            let (mut manifest, mut appender) = (self.manifest.lock(), self.appender.lock());
+            let (view, appender) = (self.view()?, appender.as_mut().ok_or_else(|| damaged(OLD_COPY))?);
+            second.open(manifest.id)?;
+            self.name_loaded_rosters(&view, manifest.id);
+            self.notice_old_log(&mut manifest, &view, appender)?;
         }
-        self.replace_other_acknowledgement();
+        let continuity = *self.continuity.lock();
+        match continuity {
+            _ if self.has_unmended_loss() && !self.is_continuity_settled() => {}
+            Some(Continuity::Lacks) => {
+                tracing::warn!("{OLD_COPY}, so it must catch up again");
+                self.mark_lost_facts(view)?
+            }
+            _ => self.replace_other_acknowledgement(),
+        }
         Ok(())
+    }
+
+    pub(super) fn is_continuity_settled(&self) -> bool {
+        *self.continuity.lock() == Some(Continuity::Settled)
     }
 
     /// Has the second folder name this store. If that fails, the next start or catching up tries again.
     pub(super) fn replace_other_acknowledgement(&self) {
-        let is_unpaired =
-            self.options.second_disk.is_some() && !files::is_there(&*self.disk, PAIRED).unwrap_or(true);
-        if (is_unpaired || self.other_acknowledgement.lock().is_some())
+        if self.continuity.lock().is_none() {
+            return;
+        }
+        let is_unpaired = !files::is_there(&*self.disk, PAIRED).unwrap_or(false);
+        if (is_unpaired || !self.is_continuity_settled())
             && self.appender.lock().as_mut().is_some_and(Appender::acknowledge_in_second_folder)
         {
-            *self.other_acknowledgement.lock() = None;
+            *self.continuity.lock() = Some(Continuity::Settled);
+            // Without that file, this store would pass for a new one after another has run. Its names are checked even then.
             if is_unpaired && let Err(error) = self.disk.create(PAIRED) {
                 tracing::debug!(%error, "could not note that the second folder names this store");
             }
@@ -70,16 +154,28 @@ impl Store {
     }
 }
 
-/// Moves the acknowledgement along with a second copy that moves. Either folder may be the later one, so the
-/// acknowledgement that stays is the one that shows more of a loss in the store on `disk`.
-pub fn carry_over_acknowledgement(disk: &dyn Disk, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
-    let Some(former) = Head::known_to(Some(from)) else { return Ok(()) };
-    // A wiped store needs the names of rosters in that file all the more.
+/// Moves the acknowledgement along with a second copy that moves. Either folder may be the later one, so the names of
+/// both stay, with the head that shows more of a loss in the store on `disk`. `is_in_use` says that `from` has not been
+/// marked as out of use.
+pub fn carry_over_acknowledgement(
+    disk: &dyn Disk,
+    from: &dyn Disk,
+    to: &dyn Disk,
+    is_in_use: bool,
+) -> Result<()> {
+    let (former, present) = (NamesFile::read(from)?, NamesFile::read(to)?);
     let own = Head::read(disk).ok().map(|(own, _)| own);
-    let weight =
-        |it: Head| own.map(|own| (it.store == own.store && it.end > own.end, it.store != own.store, it.end));
-    match Head::known_to(Some(to)) {
-        Some(present) if weight(present) >= weight(former) => Ok(()),
-        _ => roster_names::copy(from, to),
-    }
+    let weight = |file: &NamesFile| {
+        let loss = |(it, own): (Head, Head)| {
+            (it.store == own.store && it.end > own.end, it.store != own.store, it.end)
+        };
+        (file.head().is_some(), file.head().zip(own).map(loss))
+    };
+    let store = own.map(|own| own.store);
+    let united = match weight(&former).cmp(&weight(&present)) {
+        Ordering::Less => present.united_with(&former, is_in_use, store),
+        Ordering::Equal if !is_in_use => present.united_with(&former, false, store),
+        _ => former.united_with(&present, !present.is_empty() || !is_in_use, store),
+    };
+    if united == present { Ok(()) } else { united.write(to) }
 }

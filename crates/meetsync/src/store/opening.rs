@@ -18,7 +18,7 @@ use super::upgrade::EarlierFormat;
 use super::view::View;
 use super::{ManifestCache, SecondHead, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
-use crate::platform::Disk;
+use crate::platform::{Disk, Rank, RankedMutex};
 
 /// Why a store halts if its disk takes no write after a kill. Its files are sound, so the repair only starts it again.
 pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durable";
@@ -54,8 +54,7 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.in_place_of_lost(what),
             Err(error) => return Err(error),
         };
-        let is_copy = manifest.is_copy(&*disk)?;
-        if is_copy {
+        if manifest.is_copy(&*disk)? {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
@@ -80,16 +79,15 @@ impl Store {
             options,
             manifest_cache: ManifestCache::of(&manifest).into(),
             exclusive_job: Default::default(),
-            manifest: manifest.clone().into(),
-            appender: None.into(),
+            manifest: RankedMutex::new(Rank::Manifest, manifest.clone()),
+            appender: RankedMutex::new(Rank::Appender, None),
             commits: Default::default(),
             is_head_due: false.into(),
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
             has_earlier_format: earlier_format.is_some().into(),
             on_lost_rosters: Default::default(),
-            is_copy,
-            other_acknowledgement: None.into(),
+            continuity: None.into(),
         };
         store.take_ownership(&manifest, earlier_format);
         let packing =
@@ -149,7 +147,7 @@ impl Store {
     ) -> Result<(View, Appender)> {
         let mut loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
         self.name_loaded_rosters(&loaded.0, manifest.id);
-        self.notice_old_log(manifest, &mut loaded.1)?;
+        self.notice_old_log(manifest, &loaded.0, &mut loaded.1)?;
         if packing.is_none()
             && let Err(error) =
                 Progress::remove(&*self.disk).and_then(|()| manifest.remove_discarded(&*self.disk))
@@ -202,7 +200,6 @@ pub(super) fn load(
         view.backfill_kinds()?;
     }
     let (head, is_sure) = Head::read(disk)?;
-    let second_disk = options.second_disk.as_deref();
     let mut appender =
         Appender::open(disk, options, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {
@@ -212,7 +209,7 @@ pub(super) fn load(
     let whole = appender.end() + unacknowledged.len() as u64;
     let written = manifest.segment + files::open(disk, &SEGMENTS.name(manifest.segment))?.size()?;
     if written > whole {
-        if Head::end_known_to(second_disk, manifest.id) > whole {
+        if options.second_head.as_ref().is_some_and(|second| second.end_of(manifest.id) > whole) {
             return Err(damaged("the log ends in part of a commit that was acknowledged"));
         }
         check_torn(disk, manifest, whole..written, is_sure)?;

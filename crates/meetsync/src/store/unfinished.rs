@@ -11,13 +11,25 @@ use crate::platform::Disk;
 
 /// An empty file.
 const MARK: &str = "unfinished";
+/// The name of that file from the end of the provisioning until the store has been checked against a second folder.
+const UNTRIED: &str = "provisioned";
 
 pub fn mark(disk: &dyn Disk) -> Result<()> {
     Ok(disk.create(MARK).and_then(|_| disk.sync_names())?)
 }
 
 pub fn unmark(disk: &dyn Disk) -> Result<()> {
-    Ok(disk.remove(MARK).and_then(|()| disk.sync_names())?)
+    Ok(disk.rename(MARK, UNTRIED).and_then(|()| disk.sync_names())?)
+}
+
+/// Whether the store was provisioned, and so cannot be the one that its second folder has described so far.
+pub(super) fn is_untried(disk: &dyn Disk) -> Result<bool> {
+    files::is_there(disk, UNTRIED)
+}
+
+/// If this fails, a later loss of the second folder's names opens the gap.
+pub(super) fn note_tried(disk: &dyn Disk) {
+    drop(disk.remove(UNTRIED));
 }
 
 pub(super) fn is_marked(disk: &dyn Disk) -> Result<bool> {
@@ -35,5 +47,5 @@ pub fn discard(disk: &dyn Disk, spares: fn(&str) -> bool) -> Result<()> {
         names.iter().filter(|name| *name != MARK && !spares(name)).try_for_each(|name| disk.remove(name))?;
         disk.sync_names()?;
     }
-    unmark(disk)
+    Ok(disk.remove(MARK).and_then(|()| disk.sync_names())?)
 }

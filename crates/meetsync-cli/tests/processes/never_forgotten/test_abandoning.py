@@ -55,6 +55,13 @@ class AbandonedFolder(ProcessTest):
         shutil.rmtree(self.root.dir / "store")
         self.assertEqual(self.root.standing(self.thief), "revoked")
 
+    def test_the_new_folder_is_filled_at_once(self):
+        shutil.rmtree(self.home / "card")
+        self.keep_it_in("../other")
+        self.root.ok("abandon-folder", "--yes")
+        shutil.rmtree(self.root.dir / "store")
+        self.assertEqual(self.root.standing(self.thief), "revoked")
+
     def test_there_is_nothing_to_abandon_while_the_device_starts(self):
         self.assertIn("no folder to abandon", self.root.run("abandon-folder", "--yes").stderr)
 

@@ -14,7 +14,6 @@ impl CopyOwner for Ledger {
     fn check_stamps(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
         let has_wal = self.wal.was_in_second_folder();
         self.stamps().check(self.store(), view, || Ok(has_wal && is_whole()?))?;
-        self.store().stand_in_for_lost_names();
         self.check_loaded_store(view)
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::FolderStamp;
-use crate::platform::{Clock, Disk};
+use crate::platform::{Clock, Disk, Rank, RankedMutex};
 use crate::store::files::{is_there, read_note_if_there};
 use crate::store::{Result, Store, Subtree, View, remove_if_there, write_note};
 use independent_witness::Event;
@@ -35,7 +35,7 @@ pub struct FolderStamps {
     is_never_restored: bool,
     /// Whether the syncs of a round get threads.
     may_spawn: bool,
-    writing: Mutex<Writing>,
+    writing: RankedMutex<Writing>,
     clock: Arc<dyn Clock>,
     /// For each stamp whose last renewal has failed, the uptime at which to try again.
     retry_at: Mutex<[Option<Duration>; 2]>,
@@ -88,7 +88,7 @@ impl FolderStamps {
             second_disk,
             is_never_restored,
             may_spawn,
-            writing: Writing { is_copy, second: None, spoilt: None }.into(),
+            writing: RankedMutex::new(Rank::Stamps, Writing { is_copy, second: None, spoilt: None }),
             clock,
             retry_at: Mutex::default(),
             independent_witness: IndependentWitness::at_start(is_vouched_for, provided_by).into(),
@@ -248,17 +248,19 @@ impl FolderStamps {
         view: &View,
         is_copy_whole: impl FnOnce() -> Result<bool>,
     ) -> Result<()> {
-        let mut writing = self.lock();
-        if writing.is_copy {
+        // Commits hold the store's locks while they wait for `writing`, so it must not be held during these calls.
+        let is_copy = self.lock().is_copy;
+        if is_copy {
             tracing::warn!(
                 "this device's folder is a copy, and may be an old one, so it must catch up again"
             );
             store.mark_copied(view)?;
         }
-        store.notice_other_log(view, writing.is_copy)?;
+        store.notice_other_log(view)?;
         // The second copy is read through only if the store itself may have lost something.
         let remembers = !store.needs_no_confirming() && self.copy_remembered && is_copy_whole()?;
         self.remembers.store(remembers, Ordering::Relaxed);
+        let mut writing = self.lock();
         let was_copy = std::mem::take(&mut writing.is_copy);
         if was_copy {
             self.save_fewer_sources();

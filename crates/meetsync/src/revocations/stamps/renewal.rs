@@ -6,12 +6,10 @@
 
 use std::sync::Arc;
 
-use parking_lot::MutexGuard;
-
 use super::FolderStamps;
 use super::file::Replacement;
 use super::retrying::{OF_COPY, OF_STORE};
-use crate::platform::{File, Job, beside};
+use crate::platform::{File, Job, RankedGuard, beside};
 use crate::store::Store;
 
 /// The state that is locked while a stamp is written.
@@ -71,7 +69,7 @@ impl FolderStamps {
 
     /// Takes the lock, and first runs the second round if that is still due. No lock is held between the rounds, since
     /// listeners are called there.
-    pub(super) fn lock(&self) -> MutexGuard<'_, Writing> {
+    pub(super) fn lock(&self) -> RankedGuard<'_, Writing> {
         let mut writing = self.writing.lock();
         self.finish_with(&mut writing, false, Vec::new(), || ());
         writing

@@ -105,7 +105,7 @@ impl Store {
         manifest.remove_other_tables(disk, read_progress(&manifest).as_ref())?;
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
-        let known = Head::end_known_to(self.options.second_disk.as_deref(), manifest.id);
+        let known = self.options.second_head.as_ref().map_or(0, |second| second.end_of(manifest.id));
         // The second folder may describe a log that an old copy has replaced, so it does not show what is synced.
         let synced = written.max(manifest.indexed);
         let acknowledged = synced.max(known);
@@ -170,10 +170,11 @@ impl Store {
         }
         Progress::remove(disk)?;
 
-        let (view, reopened) =
+        let (view, mut reopened) =
             opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()), None)?;
         damage_note::keep(&self.disk, &manifest, &view.context.health);
         self.name_loaded_rosters(&view, manifest.id);
+        self.notice_old_log(&mut manifest, &view, &mut reopened)?;
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is repaired");
         *self.manifest_cache.write() = ManifestCache::of(&manifest);
         self.jobs.lock().repaired = Some(what);

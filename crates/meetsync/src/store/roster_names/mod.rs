@@ -6,16 +6,22 @@
 
 mod file;
 mod names;
+mod summary;
+mod uniting;
 
+pub(crate) use file::NAMES_MISSING;
 pub use file::SecondHead;
-pub(super) use file::copy;
+pub(super) use summary::{Check, Summary};
+pub(super) use uniting::NamesFile;
 
 use super::error::Result;
 use super::log::Record;
 use super::recovery::lost_rosters::visit_highest;
-use super::{Position, RosterName, Store, StoreId, View};
+use super::{Position, RosterName, Store, StoreId, View, unfinished};
 pub(super) use names::NAMES_PER_TEAM;
 use names::Names;
+
+const UNREAD: &str = "the second folder's file `acknowledged` cannot be read";
 
 /// What the second folder says of the rosters that the device has held.
 pub(crate) struct HeldRosters {
@@ -28,44 +34,50 @@ pub(crate) struct HeldRosters {
 impl Store {
     /// The named rosters against which the store must be checked. `None` if the store is known to hold all of them.
     pub(crate) fn rosters_to_check(&self, view: &View) -> Result<Option<HeldRosters>> {
-        let is_due = || self.has_replaced_another() || !self.is_caught_up();
-        let Some(second) = self.options.second_head.as_ref().filter(|_| is_due()) else { return Ok(None) };
-        let mut names = Names::new(view);
-        let is_whole = second.read_into(&mut names)?;
-        let (names, has_unnamed) = names.finish()?;
-        let has_loss = self.has_replaced_another() || self.has_unmended_loss();
+        let Some(second) = &self.options.second_head else { return Ok(None) };
+        let check = self.due_check().ok_or_else(|| std::io::Error::other(UNREAD))?;
+        if check == Check::Done && self.is_caught_up() {
+            return Ok(None);
+        }
+        let read = |only_inherited| -> Result<_> {
+            let mut names = Names::new(view);
+            let is_whole = second.read_into(&mut names, only_inherited)?;
+            names.finish().map(|(names, has_unnamed)| (names, has_unnamed, is_whole))
+        };
+        let (names, has_unnamed, is_whole) = match read(false)? {
+            // A store that needed no repair has all the rosters that it has named itself.
+            (_, true, _) if view.has_revocations_of(0) => read(true)?,
+            all => all,
+        };
+        let has_loss = self.has_unmended_loss()
+            || match check {
+                Check::Done | Check::NamesOnly => false,
+                Check::UnlessConfirmed => !self.needs_no_confirming(),
+                Check::AfterReplacing => true,
+            };
         Ok(Some(HeldRosters { names, may_have_lost_unnamed: has_loss && (has_unnamed || !is_whole) }))
     }
 
     /// Records that the store has been checked. Each named roster that it lacks must be durably awaited by now.
     pub(crate) fn note_rosters_checked(&self) {
-        let Some(second) = &self.options.second_head else { return };
-        if self.has_replaced_another() {
+        let Some((second, check)) = self.options.second_head.as_ref().zip(self.due_check()) else { return };
+        if check != Check::Done {
             second.note_checked(self.lineage().store);
         }
+        unfinished::note_tried(&*self.disk);
         second.fold_if_needed();
     }
 
-    /// If only the file with the names was lost, this store still has every roster that the file named, and counts as
-    /// checked. The folder stamps must have been checked first.
-    pub(crate) fn stand_in_for_lost_names(&self) {
-        let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
-        if summary.is_some_and(|(_, it)| it.checked_store == file::UNKNOWN_STORE)
-            && self.needs_no_confirming()
-        {
-            self.note_rosters_checked();
-        }
-    }
-
-    fn has_replaced_another(&self) -> bool {
-        let summary = self.options.second_head.as_ref().and_then(|second| second.summary());
-        summary.is_some_and(|(_, summary)| summary.checked_store != self.lineage().store)
+    /// `None` while the second folder's file cannot be read.
+    fn due_check(&self) -> Option<Check> {
+        let (_, summary) = self.options.second_head.as_ref()?.summary()?;
+        Some(summary.check(self.lineage().store))
     }
 
     /// Whether the second folder names every roster that `store` has had before `end`.
     pub(super) fn has_named_rosters(&self, store: StoreId, end: Position) -> bool {
         // A start that has found damage may not have opened the file yet.
-        let second = self.options.second_head.as_ref().inspect(|second| second.open(store));
+        let second = self.options.second_head.as_ref().inspect(|second| drop(second.open(store)));
         second.and_then(|second| second.summary()).is_some_and(|(head, summary)| {
             !summary.has_hole && head.is_some_and(|head| head.store == store && head.end >= end)
         })
@@ -75,6 +87,7 @@ impl Store {
     /// folder's head.
     pub(super) fn name_loaded_rosters(&self, view: &View, store: StoreId) {
         let Some(second) = &self.options.second_head else { return };
+        drop(second.open(store));
         let Some((head, _)) = second.summary() else { return };
         let named_end =
             head.filter(|head| head.store == store && head.end <= view.end).map_or(0, |it| it.end);
@@ -101,8 +114,8 @@ impl Store {
         };
         // While a loss has yet to be looked into, the hole is the only sign that a roster may be missing.
         let is_settled = !self.has_unmended_loss()
-            && !self.has_replaced_another()
-            && self.other_acknowledgement.lock().is_none();
+            && self.due_check() == Some(Check::Done)
+            && self.is_continuity_settled();
         let folded = match second.summary() {
             Some((_, summary)) if summary.has_hole && is_settled => {
                 view.names_in_index().and_then(|names| second.fold(names, Some(view.end)))

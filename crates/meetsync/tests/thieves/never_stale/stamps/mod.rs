@@ -6,6 +6,7 @@ mod bulletins;
 mod faults;
 mod hollow;
 mod moving;
+mod moving_names;
 mod process_memory;
 mod restores;
 mod resuming;
