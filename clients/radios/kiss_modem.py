@@ -5,6 +5,7 @@ status shows an outage, and the daemon sends the news of that time afterwards.
 """
 
 import argparse
+import collections
 import contextlib
 import ipaddress
 import logging
@@ -22,7 +23,8 @@ DATA = b"\x00"
 AX25_HEADER = bytes.fromhex("9aa6b29c8640e0 9c9e8682989861 03f0")
 DEFAULT_KISS_MAX_BYTES = 255
 MAX_UNREAD_BYTES = 4096
-CHECK_SECONDS, RETRY_SECONDS = 1, 2
+MAX_WAITING_FRAMES = 64
+CHECK_SECONDS, RETRY_SECONDS, REST_SECONDS = 1, 2, 15
 
 log = logging.getLogger("kiss_modem")
 Hear = Callable[[bytes], None]
@@ -30,6 +32,10 @@ Hear = Callable[[bytes], None]
 
 class RadioError(Exception):
     """The radio cannot send now. The message says what to do."""
+
+
+class RefusedError(RadioError):
+    """The radio has refused a packet, as it does for want of air time. It still hears."""
 
 
 class Radio(Protocol):
@@ -67,35 +73,52 @@ class Modem:
     def __init__(self, address: tuple[str, int], max_datagram_bytes: int) -> None:
         self.address, self.max_datagram_bytes = address, max_datagram_bytes
         self.daemon: socket.socket | None = None
+        self.waiting = collections.deque[bytes](maxlen=MAX_WAITING_FRAMES)
+        self.complaint = ""
 
     def run(self, open_radio: Callable[[Hear], Radio]) -> NoReturn:
         logging.basicConfig(format="%(message)s")
         log.setLevel(logging.INFO)
-        said = ""
         while True:
             try:
                 with contextlib.closing(open_radio(self.hear)) as radio:
-                    radio.check()
-                    with socket.create_server(self.address) as listener:
-                        log.info("The radio is ready, on %s:%d.", *self.address)
-                        said = ""
-                        self.relay(listener, radio)
+                    self.serve(radio)
             except (OSError, RadioError) as error:
-                if said != (said := str(error)):
-                    log.warning("The radio cannot be used, and will be tried again: %s", error)
+                self.complain(error)
             time.sleep(RETRY_SECONDS)
 
+    def serve(self, radio: Radio) -> NoReturn:
+        while True:
+            try:
+                radio.check()
+                with socket.create_server(self.address) as listener:
+                    log.info("The radio is ready, on %s:%d.", *self.address)
+                    self.complaint = ""
+                    self.relay(listener, radio)
+            except RefusedError as error:
+                self.complain(error)
+                time.sleep(REST_SECONDS)
+
+    def complain(self, error: Exception) -> None:
+        if self.complaint != str(error):
+            self.complaint = str(error)
+            log.warning("The radio cannot be used, and will be tried again: %s", error)
+
     def hear(self, datagram: bytes) -> None:
-        """Any thread may call it. What the daemon does not take at once is lost, as it might be on the air."""
+        """Any thread may call it. The latest wait for a daemon to connect. What that does not take at once is lost, as it might be on the air."""
         frame = (DATA + AX25_HEADER + datagram).replace(ESCAPE, ESCAPED_ESCAPE).replace(END, ESCAPED_END)
         if daemon := self.daemon:
             with contextlib.suppress(OSError):
                 daemon.send(END + frame + END, socket.MSG_DONTWAIT)
+        else:
+            self.waiting.append(datagram)
 
     def relay(self, listener: socket.socket, radio: Radio) -> NoReturn:
         unread = b""
         try:
             while True:
+                while self.daemon and self.waiting:
+                    self.hear(self.waiting.popleft())
                 readable, _, _ = select.select([self.daemon or listener], [], [], CHECK_SECONDS)
                 radio.check()
                 if readable and not self.daemon:

@@ -26,11 +26,9 @@ class Reticulum:
         return self
 
     def check(self) -> None:
-        try:
-            interfaces = self.reticulum.get_interface_stats()["interfaces"]
-        except EOFError as error:
-            raise RadioError("the shared instance is gone; start rnsd again") from error
-        if not any(interface["status"] and interface["type"] not in LOCAL_INTERFACES for interface in interfaces):
+        if (stats := self.reticulum.get_interface_stats()) is None:
+            raise RadioError("the shared instance is gone; start rnsd again")
+        if not any(interface["status"] and interface["type"] not in LOCAL_INTERFACES for interface in stats["interfaces"]):
             raise RadioError("no interface of Reticulum is up; see `rnstatus`")
 
     def send(self, datagram: bytes) -> None:

@@ -10,16 +10,18 @@ import tty
 
 from meshtastic.protobuf.channel_pb2 import Channel
 from meshtastic.protobuf.config_pb2 import Config
-from meshtastic.protobuf.mesh_pb2 import FromRadio, MeshPacket, MyNodeInfo, NodeInfo, QueueStatus, ToRadio, User
+from meshtastic.protobuf.mesh_pb2 import Data, FromRadio, MeshPacket, MyNodeInfo, NodeInfo, QueueStatus, Routing, ToRadio, User
+from meshtastic.protobuf.portnums_pb2 import ROUTING_APP
 
 START = b"\x94\xc3"
 LORA_FRAME_BYTES, LORA_HEADER_BYTES = 255, 16
 
 
 class Node:
-    def __init__(self, mesh, region=Config.LoRaConfig.EU_868):
+    def __init__(self, mesh, region=Config.LoRaConfig.EU_868, rebroadcast_mode=Config.DeviceConfig.ALL):
         self.mesh, self.region, self.number = mesh, region, len(mesh) + 1
         self.sent, self.write, self.link, self.port = [], None, None, 0
+        self.rebroadcast_mode, self.has_air_time = rebroadcast_mode, True
         mesh.append(self)
 
     def switch_on(self):
@@ -73,12 +75,17 @@ class Node:
             for index, role in enumerate([Channel.PRIMARY, Channel.SECONDARY] + 6 * [Channel.DISABLED]):
                 self.tell(channel=Channel(index=index, role=role))
             self.tell(config=Config(lora=Config.LoRaConfig(region=self.region, tx_enabled=True, hop_limit=3)))
+            self.tell(config=Config(device=Config.DeviceConfig(rebroadcast_mode=self.rebroadcast_mode)))
             self.tell(config_complete_id=message.want_config_id)
         elif message.HasField("packet"):
             self.tell(queueStatus=QueueStatus(free=16, maxlen=16, mesh_packet_id=message.packet.id))
             self.transmit(message.packet)
 
     def transmit(self, packet):
+        if not self.has_air_time:
+            refusal = Data(portnum=ROUTING_APP, request_id=packet.id, payload=Routing(error_reason=Routing.DUTY_CYCLE_LIMIT).SerializeToString())
+            self.tell(packet=MeshPacket(**{"from": self.number}, to=self.number, decoded=refusal))
+            return
         self.sent.append(packet)
         on_air = MeshPacket(**{"from": self.number}, to=packet.to, id=packet.id, channel=packet.channel, decoded=packet.decoded)
         # The firmware adds this field to what it sends.

@@ -6,6 +6,7 @@ import sys
 import unittest
 from pathlib import Path
 
+from meshtastic.protobuf.config_pb2 import Config
 from meshtastic.protobuf.mesh_pb2 import Data, MeshPacket
 from meshtastic.protobuf.portnums_pb2 import PRIVATE_APP, TEXT_MESSAGE_APP
 from mock_node import Node
@@ -107,6 +108,26 @@ class Meshtastic(Radios):
             self.wait(lambda device=device, advice=advice: advice in device.adapter_log.read_text())
             self.wait_for_radio(device, works=False)
 
+    def test_nor_is_one_that_drops_private_packets(self):
+        self.attach("meshtastic", self.root, "--node", self.node(rebroadcast_mode=Config.DeviceConfig.CORE_PORTNUMS_ONLY).address)
+        self.wait(lambda: "rebroadcast_mode ALL" in self.root.adapter_log.read_text())
+        self.wait_for_radio(self.root, works=False)
+
+    def test_a_node_without_air_time_shows_in_the_status_and_still_hears_and_sends_afterwards(self):
+        near, far = self.node(), self.node()
+        near.has_air_time = False
+        self.attach("meshtastic", self.root, "--node", near.address)
+        self.attach("meshtastic", self.admin, "--node", far.address)
+        self.root.ok("revoke", self.stolen, "--yes")
+        self.wait(lambda: "DUTY_CYCLE_LIMIT" in self.root.adapter_log.read_text())
+        self.wait_for_radio(self.root, works=False)
+        # The admin is silent again by the time that the root's adapter opens its port.
+        self.admin.ok("revoke", self.also_stolen, "--yes")
+        self.wait(lambda: len(far.sent) > 3)
+        far.has_air_time, near.has_air_time = False, True
+        self.wait(lambda: self.root.standing(self.also_stolen) == "revoked")
+        self.wait(lambda: self.admin.standing(self.stolen) == "revoked")
+
     def test_other_traffic_on_the_mesh_stops_nothing(self):
         near, far, stranger = self.node(), self.node(), Node(self.mesh)
         self.attach("meshtastic", self.root, "--node", near.address)
@@ -151,17 +172,25 @@ class Reticulum(Radios):
         self.root.adapter.kill()
         self.wait_for_radio(self.admin, works=False)
 
-    def test_a_revocation_crosses_through_a_shared_instance(self):
+    def test_a_revocation_crosses_through_a_shared_instance_also_after_its_restart(self):
         ports = f"shared_instance_port = {free_port()}\ninstance_control_port = {free_port()}"
         shared = self.folder("shared", self.server, f"share_instance = yes\nshared_instance_type = tcp\n{ports}")
-        rnsd = [sys.executable, "-u", "-m", "RNS.Utilities.rnsd", "--config", shared]
-        with (self.home / "rnsd.log").open("w") as log:
-            self.keep(subprocess.Popen(rnsd, stdout=log))
-        self.wait(lambda: "Started rnsd" in (self.home / "rnsd.log").read_text())
+        rnsd = self.start_rnsd(shared)
         self.attach("reticulum", self.root, "--reticulum", shared)
         self.attach("reticulum", self.admin, "--reticulum", self.folder("far", self.client))
         self.assert_crosses(self.root, self.admin, self.stolen)
         self.assert_crosses(self.admin, self.root, self.also_stolen)
+        rnsd.terminate()
+        rnsd.wait()
+        self.wait(lambda: "shared instance is gone" in self.root.adapter_log.read_text())
+        self.start_rnsd(shared)
+        self.assert_crosses(self.root, self.admin, self.depot.key)
+
+    def start_rnsd(self, folder):
+        with (self.home / "rnsd.log").open("w") as log:
+            rnsd = self.keep(subprocess.Popen([sys.executable, "-u", "-m", "RNS.Utilities.rnsd", "--config", folder], stdout=log))
+        self.wait(lambda: "Started rnsd" in (self.home / "rnsd.log").read_text())
+        return rnsd
 
     def test_no_settings_are_made_up(self):
         self.configure(self.root)
