@@ -4,7 +4,7 @@ from bisect import bisect_left
 from typing import Any
 
 from .gap import witness_may_warn
-from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, History, Run
+from .history import DAMAGE, FULL_DISK_BYTES, MAY_HAVE_SIGNED, TIGHT_DISK_BYTES, History, Run
 from .lost_rosters import witness_lacks_roster
 from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
@@ -176,9 +176,17 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
         was_complete = (visit.meeting.body or {}).get("outcome") == "complete" and visit.end + history.skew < call.start
         if not is_between or was_complete or history.keys[visit.peer.device] not in above:
             return False
-        return any(map(visit.peer.most_trust(visit.end + history.skew).holds, catalog.revocations.get(named, ())))
+        return may_know_revoked(history, visit.peer, named, min(visit.end, call.end) + history.skew)
 
     return any(map(may_have_called, call.run.visits))
+
+
+def may_know_revoked(history: History, run: Run, key: str, time: float) -> bool:
+    """A run that died before its next listing may have had any revocation that had been asked for."""
+    if run.most_trust(time).revoked(key):
+        return True
+    requests = (call for each in history.runs + history.couriers for call in each.all_calls if call.op == "revocations" and call.args.get("key") == key)
+    return not run.listed_after(time) and any(call.start < time and call.error in MAY_HAVE_SIGNED for call in requests)
 
 
 def may_concern_first_branch(history, call):

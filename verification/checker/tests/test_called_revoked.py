@@ -5,7 +5,7 @@ from .. import contract
 from ..contract.lines import LOCAL
 from ..judge import freshness, judge
 from .limits import FIRST, Limits
-from .story import COMPLETE, CUT, stale
+from .story import COMPLETE, CUT, error, revocation, stale
 
 
 class CalledRevoked(Limits):
@@ -32,9 +32,33 @@ class CalledRevoked(Limits):
             self.follow(device)
 
 
+class DiesUnlisted(Limits):
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """b has agreed with d. Then a revokes T, names it to b, and dies before it has listed that revocation."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST, "ek")
+            self.link(device)
+        self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
+        self.time += 1
+        steps = [lambda: self.call("a", "revocations", revocation("rt", "A", "T"), "its reply", key=self.said("it is asked for", "T")), self.refusal]
+        for step in steps[::self.said("the order", 1)]:
+            step()
+        if self.said("it lists nothing new", False):
+            self.follow("a")
+
+    def refusal(self):
+        self.call("b", "meetings", CUT, address="a")
+        self.time += 1
+        self.ask("b", "trusted", stale("not_agreed", subtree="T"), None, key="K")
+        self.follow("d")
+
+
 class Refusals(unittest.TestCase):
-    def is_explained(self, lies):
-        found = judge([CalledRevoked(lies).events], 0.001, [freshness, contract]).violations
+    def is_explained(self, lies, story=CalledRevoked):
+        found = judge([story(lies).events], 0.001, [freshness, contract]).violations
         [of_the_design, of_the_contract] = (not any("not_agreed" in each for each in found.get(line, ())) for line in (freshness.AVAILABLE, LOCAL))
         self.assertEqual(of_the_design, of_the_contract, lies)
         return of_the_design
@@ -54,3 +78,16 @@ class Refusals(unittest.TestCase):
             {"it agrees with d again": True},
         ):
             self.assertFalse(self.is_explained(lies), lies)
+
+    def test_a_carrier_that_died_need_not_have_listed_the_revocation(self):
+        for lies in {}, {"its reply": error("failed")}:
+            self.assertTrue(self.is_explained(lies, DiesUnlisted), lies)
+
+    def test_but_it_must_have_been_asked_for_by_then(self):
+        for lies in (
+            {"the order": -1},
+            {"its reply": error("not_entitled")},
+            {"its reply": error("failed"), "it is asked for": "C"},
+            {"its reply": error("failed"), "it lists nothing new": True},
+        ):
+            self.assertFalse(self.is_explained(lies, DiesUnlisted), lies)
