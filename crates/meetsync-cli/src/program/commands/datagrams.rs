@@ -44,7 +44,7 @@ fn hear(context: &Context, digits: &str) -> Result<Exit> {
         Heard::UnknownKey => {
             "Not taken: this device lacks that enrollment, or does not trust its key. Meet a peer to learn more.".into()
         }
-        Heard::Piece => "Not taken: it is only a piece of a revocation. The daemon joins those that its radio hears.".into(),
+        Heard::Piece => "Not taken: it is only a piece of a revocation. A running daemon joins the pieces once it has them all.".into(),
         Heard::Invalid => "Not taken: it is no valid revocation.".into(),
         Heard::Unreadable => {
             "Not taken: it is damaged or from another network, or this device lacks the members' secret.".into()

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use meetsync::fact::{Date, Role, Signer};
-use meetsync::{Device, Identity, Standing};
+use meetsync::{Broadcast, Device, Identity, Standing};
 use meetsync_admin::{DeviceExt, FleetSurvey};
 use meetsync_cli::api::Progress;
 use meetsync_cli::folder::FolderLock;
@@ -33,6 +33,8 @@ pub struct Node {
     pub console: Console,
     pub checked_ahead: CheckedAhead,
     pub fleet_survey: Mutex<Weak<Mutex<FleetSurvey>>>,
+    /// Joins the pieces of datagrams that clients post. It sends nothing, and is made for the first piece.
+    pub joiner: Mutex<Option<Broadcast>>,
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
     /// An audit takes every core and much memory, so they take turns.
@@ -77,6 +79,7 @@ impl Node {
             console: Console::default(),
             checked_ahead: CheckedAhead::default(),
             fleet_survey: Mutex::default(),
+            joiner: Mutex::default(),
             config,
             lock,
             listen: None,

@@ -39,7 +39,13 @@ pub async fn make(
 )]
 pub async fn hear(State(node): Shared, Json(Datagram { datagram }): Json<Datagram>) -> Reply {
     answer(node, move |node| {
-        let heard = node.device.hear_datagram(&datagram)?;
+        let mut heard = node.device.hear_datagram(&datagram)?;
+        if heard == Heard::Piece {
+            heard = match &mut *node.joiner.lock() {
+                Some(joiner) => joiner.hear(&datagram)?,
+                none => none.insert(node.device.broadcast(usize::MAX)?).hear(&datagram)?,
+            };
+        }
         if let Heard::Revoked { .. } = heard {
             node.keep_credentials();
         }
