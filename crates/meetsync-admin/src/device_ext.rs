@@ -28,8 +28,12 @@ pub trait DeviceExt: Borrow<Device> {
     /// Why the lists and views of `scope` may lack what another device would show. Ask before reading them, since the
     /// device may catch up meanwhile.
     fn gap(&self, scope: &Scope) -> Result<Option<Gap>, Error> {
-        let absence = Holdings::of(self.borrow().ledger().store()).within(scope);
-        Ok(absence.err().or(self.borrow().trust()?.may_lack_cut_off(scope)?.then_some(Gap::CutOff)))
+        let device = self.borrow();
+        Ok(match Holdings::of(device.ledger().store()).within(scope) {
+            Err(gap) => Some(gap),
+            Ok(_) if device.is_behind()? => Some(Gap::Behind),
+            Ok(_) => device.trust()?.may_lack_cut_off(scope)?.then_some(Gap::CutOff),
+        })
     }
 
     /// The slow half of [`Device::add_facts`]. It changes nothing, so it can run while earlier facts are being added.

@@ -45,13 +45,17 @@ pub struct PastRoster {
     pub date: Date,
     /// How many keys it lists.
     pub member_count: u32,
-    /// The roster that it is compared with, of the next lower version that is held. Of several, it is the signer's own,
+    /// The roster that it is compared with, of the version just below, if that is held. Of several, it is the signer's own,
     /// or else one that is live or cut off as this one is.
     pub previous: Option<FactId>,
     /// The keys that it lists and `previous` does not.
     pub added: Vec<Key>,
     /// The keys that `previous` lists and it does not.
     pub removed: Vec<Key>,
+    /// All its members, if the version just below is not held. What its signer changed is then not known, so `added` and
+    /// `removed` are empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed: Option<Vec<Key>>,
 }
 
 /// What a roster counts for now.
@@ -107,13 +111,16 @@ pub fn roster_history(
         } else {
             RosterState::Superseded
         };
-        let lower = versions.get(place + 1).map_or(&[][..], |(_, lower)| &lower.rosters);
+        let lower = versions
+            .get(place + 1)
+            .filter(|(lower, _)| lower + 1 == *version)
+            .map_or(&[][..], |(_, lower)| &lower.rosters);
         // A signer with a standing deputy above it signs each list under two chains.
         let rosters = rosters.iter().sorted_by_key(|held| !held.is_live);
         for held in rosters.unique_by(|held| (held.signer, held.listing.members)) {
             let state = if held.is_live { live_state } else { RosterState::CutOff };
             let roster = compare(&trust, held, state, lower)?;
-            changes += roster.added.len() + roster.removed.len();
+            changes += roster.added.len() + roster.removed.len() + roster.listed.as_ref().map_or(0, Vec::len);
             page.rosters.push(roster);
         }
         page.crowded_versions.extend(is_crowded.then_some(*version));
@@ -125,6 +132,7 @@ fn compare(trust: &Trust, held: &Held, state: RosterState, lower: &[Held]) -> Re
     let (roster, fact) = trust.view().roster_at(held.listing.at)?;
     let previous = lower.iter().min_by_key(|old| (old.signer != held.signer, old.is_live != held.is_live));
     let previous = previous.map(|old| trust.view().roster_at(old.listing.at)).transpose()?;
+    let is_known = previous.is_some() || roster.version <= 1;
     let before = previous.as_ref().map_or(&[][..], |(old, _)| &old.members);
     let only_in = |one: &[Key], other: &[Key]| {
         one.iter().filter(|key| other.binary_search(key).is_err()).copied().collect()
@@ -137,8 +145,9 @@ fn compare(trust: &Trust, held: &Held, state: RosterState, lower: &[Held]) -> Re
         date: fact.date(),
         member_count: roster.members.len() as u32,
         previous: previous.as_ref().map(|(_, fact)| fact.id()),
-        added: only_in(&roster.members, before),
+        added: if is_known { only_in(&roster.members, before) } else { Vec::new() },
         removed: only_in(before, &roster.members),
+        listed: (!is_known).then_some(roster.members),
     })
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use tally::{Member, Tally};
 
-/// Only a stolen coordinator gives a region more teams than this, or a root's thief more coordinators.
+/// Only a stolen admin gives a region more teams than this, or a root's thief more coordinators.
 const MAX_LISTED: usize = 4096;
 const GROWING_LISTED: usize = 10;
 
@@ -55,7 +55,7 @@ pub struct Region {
     /// Whether it has had a coordinator, and each of them is revoked or cut off.
     #[serde(default)]
     pub coordinator_cut_off: bool,
-    /// Whether it has over 4,096 signers or teams. Those that have been known longest are listed.
+    /// Whether it has over 4,096 signers or teams. Those whose keys are nearest to a root are listed.
     pub has_more: bool,
 }
 
@@ -83,7 +83,7 @@ pub struct LatestBulletin {
     pub listed: u64,
 }
 
-/// A team: the trusted keys that a root or a region's admin has enrolled in one scope, and all below them.
+/// A team: the trusted admins and devices that are enrolled in one scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
@@ -134,7 +134,10 @@ impl FleetSurvey {
         let (status, trust, now) = (device.status()?, device.trust()?, device.date());
         let tally = &mut self.0;
         tally.catch_up(trust.view(), now)?;
-        let (trusted, fallen) = tally.trusted_and_fallen(&trust)?;
+        let (mut trusted, mut fallen) = tally.trusted_and_fallen(&trust)?;
+        // The teams that a stolen admin makes up must not take the places of those beside it.
+        trusted.sort_by_key(|member| member.depth);
+        fallen.sort_by_key(|member| member.depth);
         Ok(Fleet {
             now,
             since: tally.since(),
@@ -174,11 +177,14 @@ fn regions(
         } else {
             region.has_more |= member.signs_bulletins;
         }
-        let is_team = top.is_team && is_kept(trust, &top.scope);
-        if is_team && (teams.len() < MAX_LISTED || teams.contains_key(&top.scope)) {
-            let new =
-                || TeamActivity { team: top.scope.clone(), enrolled: Date::MAX, ..TeamActivity::default() };
-            teams.entry(&top.scope).or_insert_with(new);
+        let is_team = member.is_in_team && is_kept(trust, &member.scope);
+        if is_team && (teams.len() < MAX_LISTED || teams.contains_key(&member.scope)) {
+            let new = || TeamActivity {
+                team: member.scope.clone(),
+                enrolled: Date::MAX,
+                ..TeamActivity::default()
+            };
+            teams.entry(&member.scope).or_insert_with(new);
         } else {
             region.has_more |= is_team;
         }
@@ -186,27 +192,30 @@ fn regions(
     // This takes in a region's admins too, if they have enrolled devices in the region's own scope.
     for member in trusted {
         let (_, top) = tally.top_of(member);
-        if let Some(team) = regions.get_mut(top.region()).and_then(|(_, teams)| teams.get_mut(&top.scope)) {
+        if let Some(team) = regions.get_mut(top.region()).and_then(|(_, teams)| teams.get_mut(&member.scope))
+        {
             team.last_signed = team.last_signed.max(member.last_signed);
-            team.enrolled = team.enrolled.min(top.enrolled);
+            team.enrolled = team.enrolled.min(member.enrolled);
             team.silent = team.last_signed.unwrap_or(0).max(team.enrolled) < tally.since();
         }
     }
-    let live_tops = || trusted.iter().map(|member| tally.top_of(member).1);
-    let live_teams: HashSet<_> = live_tops().filter(|top| top.is_team).map(|top| &top.scope).collect();
-    let led: HashSet<_> = live_tops().filter(|top| top.leads_teams).map(|top| top.region()).collect();
+    let live_tops = trusted.iter().map(|member| tally.top_of(member).1);
+    let live_teams: HashSet<_> = trusted.iter().filter(|one| one.is_in_team).map(|one| &one.scope).collect();
+    let led: HashSet<_> = live_tops.filter(|top| top.leads_teams).map(|top| top.region()).collect();
     let mut cut_off = BTreeSet::new();
-    for (_, top) in fallen.iter().map(|member| tally.top_of(member)) {
+    for member in fallen {
+        let (_, top) = tally.top_of(member);
         // A revoked root's thief can have made up any number of regions.
         if regions.len() >= MAX_LISTED && !regions.contains_key(top.region()) {
             continue;
         }
         let (region, teams) = regions.entry(top.region()).or_default();
         region.coordinator_cut_off |= top.leads_teams && !led.contains(top.region());
-        let is_lost = top.is_team && is_kept(trust, &top.scope) && !live_teams.contains(&top.scope);
-        if is_lost && cut_off.insert(&top.scope) {
+        let is_lost =
+            member.is_in_team && is_kept(trust, &member.scope) && !live_teams.contains(&member.scope);
+        if is_lost && cut_off.insert(&member.scope) {
             let has_room = teams.len() + region.cut_off.len() < MAX_LISTED;
-            region.cut_off.extend(has_room.then(|| top.scope.clone()));
+            region.cut_off.extend(has_room.then(|| member.scope.clone()));
             region.has_more |= !has_room;
         }
     }

@@ -12,6 +12,12 @@ use meetsync::trust::Trust;
 /// A root, or one enrollment of an admin or a device.
 pub struct Member {
     pub key: Key,
+    pub scope: Scope,
+    pub enrolled: Date,
+    /// Whether its scope is a team. That of a root or a region's admin is not.
+    pub is_in_team: bool,
+    /// How many keys are above it.
+    pub depth: u8,
     pub signs_bulletins: bool,
     pub last_signed: Option<Date>,
     pub recent_facts: u32,
@@ -20,12 +26,11 @@ pub struct Member {
     top: u32,
 }
 
-/// A root, a region's admin, or any other key that one of those has enrolled. The last kind stands for all below it.
+/// A root, a region's admin, or any other key that one of those has enrolled. The last kind stands for all below it
+/// in what has grown.
 pub struct Top {
     member: u32,
     pub scope: Scope,
-    pub enrolled: Date,
-    pub is_team: bool,
     pub leads_teams: bool,
 }
 
@@ -159,16 +164,20 @@ impl Tally {
         let (member, above) =
             (self.members.len() as u32, sponsor.map(|sponsor| &self.members[sponsor as usize]));
         let signs_bulletins = role == Role::Admin && above.is_none_or(|above| above.sponsor.is_none());
+        let depth = above.map_or(0, |above| above.depth.saturating_add(1));
+        let leads_teams = role == Role::Admin && !scope.as_str().contains('/');
         let top = above.map(|above| above.top).filter(|top| !self.tops[*top as usize].leads_teams);
         let top = top.unwrap_or_else(|| {
-            let leads_teams = role == Role::Admin && !scope.as_str().contains('/');
-            let is_team = !leads_teams && *scope != Scope::ALL;
-            self.tops.push(Top { member, scope: scope.clone(), enrolled, is_team, leads_teams });
+            self.tops.push(Top { member, scope: scope.clone(), leads_teams });
             self.tops.len() as u32 - 1
         });
         self.places.insert(name, member);
         self.members.push(Member {
             key,
+            scope: scope.clone(),
+            enrolled,
+            is_in_team: !leads_teams && *scope != Scope::ALL,
+            depth,
             signs_bulletins,
             last_signed: None,
             recent_facts: 0,

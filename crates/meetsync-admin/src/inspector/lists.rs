@@ -88,7 +88,7 @@ pub struct ListedTeam {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct RevocationList {
-    /// Of roots, admins and devices, the last to arrive first.
+    /// Of roots, admins and devices, and of keys whose role is not known here. The last to arrive comes first.
     pub revocations: Vec<ListedRevocation>,
     /// False if there is a next page, or there was too much to read.
     pub complete: bool,

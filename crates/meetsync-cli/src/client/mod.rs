@@ -292,10 +292,13 @@ impl Client {
         let response = connection.exchange(request).map_err(ClientError::NoAnswer)?;
         if response.status != 200 {
             // The connection is dropped, since the daemon may not have read all of the request.
-            return Err(serde_json::from_slice::<ErrorBody>(&response.body)
-                .map_err(ClientError::Unreadable)?
-                .error
-                .into());
+            let ErrorBody { mut error } =
+                serde_json::from_slice(&response.body).map_err(ClientError::Unreadable)?;
+            // This client asks only for what the daemon of its own release has.
+            if error.code == ErrorCode::NoSuchEndpoint {
+                error.message = "the daemon is of an earlier release; stop it, and restart `meetsync serve` with this one".into();
+            }
+            return Err(error.into());
         }
         self.connection = Some(connection);
         Ok(response.body)

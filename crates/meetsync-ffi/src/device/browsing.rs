@@ -17,6 +17,7 @@ enum Gap {
     NotCaughtUp,
     CutOff,
     TooMuchToRead,
+    Behind,
 }
 
 #[uniffi::export]

@@ -28,6 +28,8 @@ pub enum Gap {
     CutOff,
     /// The search has stopped at a bound.
     TooMuchToRead,
+    /// It is stale, or knows of facts that it lacks.
+    Behind,
 }
 
 /// Whether an empty result of a search proves that nothing exists.

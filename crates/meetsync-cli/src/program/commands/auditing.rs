@@ -66,7 +66,7 @@ pub fn history(context: &Context, History { team, limit, from, csv }: History) -
     let keys = history
         .rosters
         .iter()
-        .flat_map(|one| [&one.signer].into_iter().chain(&one.added).chain(&one.removed));
+        .flat_map(|one| [&one.signer].into_iter().chain(changes(one).map(|(_, key)| key)));
     let keys = keys.copied().unique().collect_vec();
     let text = if csv {
         as_table(&history.rosters, client.summaries(&keys)?).to(true)?
@@ -93,12 +93,17 @@ fn in_words(context: &Context, rosters: &[PastRoster], keys: &[Key]) -> String {
     names.look_up(keys);
     let one = |roster: &PastRoster| {
         format!(
-            "version {}, {}: {}, dated {} by its signer {}{}",
+            "version {}, {}: {}, dated {} by its signer {}{}{}",
             roster.version,
             state(roster.state),
             describe::count(roster.member_count.into(), "member"),
             describe::moment(roster.date),
             names.label(&roster.signer),
+            if roster.listed.is_some() {
+                "\n  What it changed is not known, since the version below is not held."
+            } else {
+                ""
+            },
             changes(roster).map(|(change, key)| format!("\n  {change:8} {}", names.label(key))).join("")
         )
     };
@@ -141,8 +146,11 @@ fn as_table(rosters: &[PastRoster], summaries: Vec<KeySummary>) -> Table {
     Table::new(heads, rows)
 }
 
-fn changes(PastRoster { added, removed, .. }: &PastRoster) -> impl Iterator<Item = (&'static str, &Key)> {
-    added.iter().map(|key| ("added", key)).chain(removed.iter().map(|key| ("removed", key)))
+fn changes(
+    PastRoster { added, removed, listed, .. }: &PastRoster,
+) -> impl Iterator<Item = (&'static str, &Key)> {
+    let listed = listed.iter().flatten().map(|key| ("listed", key));
+    added.iter().map(|key| ("added", key)).chain(removed.iter().map(|key| ("removed", key))).chain(listed)
 }
 
 fn state(state: RosterState) -> &'static str {

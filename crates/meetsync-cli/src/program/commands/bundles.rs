@@ -81,15 +81,12 @@ struct Written {
     vouched: bool,
 }
 
-/// The daemon's own message speaks of a cursor and a path, which the user has not given.
+/// The daemon's own message speaks of a cursor, which the user has not given.
 fn why_export_stopped(error: ClientError) -> Failure {
     match error.code() {
         Some(ErrorCode::UnknownCursor) => {
             Failure::usage("the store was compacted or repaired during the export; export it again")
         }
-        Some(ErrorCode::NoSuchEndpoint) => Failure::usage(
-            "the daemon is of an earlier release; stop it and start `meetsync serve` with this one",
-        ),
         _ => error.into(),
     }
 }

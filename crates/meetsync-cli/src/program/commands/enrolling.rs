@@ -66,12 +66,14 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let (key, names) = (request.consent.key, context.folder.names()?);
     // A thief can call any key its successor. So a nickname, or a place in a team, goes only to a key that has signed
     // for that too, and is new: an old request may be shown again.
-    let is_new = review.is_new(args.team.as_ref());
+    let is_unfinished = is_unfinished(context, request, &review, old.as_ref())?;
+    let is_new = review.is_new(args.team.as_ref()) || is_unfinished;
     let earlier = old.as_ref().filter(|_| is_new);
     let inherits = is_new && review.inherits;
     // The admin can say what the new key has not.
     let giver =
         earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.named)));
+    let giver = giver.filter(|_| !is_unfinished || names.of(&key).is_none());
     let name = choose_name(context, &names, args, request, giver)?;
 
     let was = old.as_ref().and_then(|old| old.enrolled.as_ref());
@@ -267,6 +269,28 @@ fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(Requ
     let named = context.folder.names()?.holder(&review).unwrap_or(old);
     let standing = if explanation.is_revoked() { Standing::Revoked } else { explanation.standing };
     Ok((review, Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as })))
+}
+
+/// Whether this looks like a rescue that was cut short after its enrollment: only this device has enrolled the key, and
+/// the key has never had the `old` one's place, nor has it any other.
+fn is_unfinished(
+    context: &Context,
+    request: &Request,
+    review: &RequestReview,
+    old: Option<&OldKey>,
+) -> Result<bool> {
+    let is_unused = review.standing == Standing::Trusted
+        && !review.keeps_key
+        && !review.is_given_up
+        && review.listed_in.is_empty();
+    let Some(was) = old.and_then(|old| old.enrolled.as_ref()).filter(|_| is_unused && review.inherits) else {
+        return Ok(false);
+    };
+    let (key, mut client) = (request.consent.key, context.client()?);
+    let chains = client.explain(key, None)?.chains;
+    let mut enrollments = chains.iter().map(|chain| chain.links.last_chunk());
+    Ok(enrollments.all(|last| last.is_some_and(|[sponsor, _]| sponsor.key == request.sponsor))
+        && client.dropped_from(&was.scope, &[key])?.is_empty())
 }
 
 /// The library refuses a label that lists would not show. This says so before any question is asked, and passes over a

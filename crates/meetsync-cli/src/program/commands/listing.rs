@@ -1,11 +1,13 @@
 //! Lists of devices, teams and revocations. A label comes last in its row, so that it cannot displace the rest.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 use meetsync::Standing;
-use meetsync::fact::{Key, Role};
+use meetsync::fact::{Key, Role, Scope};
 use meetsync_admin::Gap;
 use meetsync_cli::api::{DeviceList, Held, KeySummary, ListQuery, ListedRevocation, ListedTeam, TeamList};
-use meetsync_cli::labels;
+use meetsync_cli::{Client, labels};
 use serde::Serialize;
 
 use super::{Context, describe};
@@ -23,26 +25,19 @@ pub fn is_a_column(name: &str) -> bool {
 }
 
 pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
-    let whole_scope = ListQuery { scope: args.scope.clone(), ..ListQuery::default() };
     let query = ListQuery {
         text: args.search.clone(),
         limit: args.limit,
         from: args.from.clone(),
-        ..whole_scope.clone()
+        scope: args.scope.clone(),
     };
     let mut client = context.client()?;
     let digits = digits(args.csv);
     match args.what {
         Listed::Devices => {
-            let (list, teams) = (client.devices(&query)?, client.teams(&whole_scope)?);
-            show(
-                context,
-                args,
-                &list,
-                &devices(&list.shown, &teams.shown, digits),
-                list.shown.complete && teams.shown.complete,
-                &list.shown.next,
-            )
+            let list = client.devices(&query)?;
+            let table = devices(&list.shown, &teams_of(&mut client, &list.shown)?, digits);
+            show(context, args, &list, &table, list.shown.complete, &list.shown.next)
         }
         Listed::Teams => {
             let list = client.teams(&query)?;
@@ -90,17 +85,29 @@ pub fn tell_of_gap(context: &Context, gap: Option<Gap>) {
             Gap::CutOff => {
                 "may lack what is cut off: an admin has been revoked, or the store has been compacted or repaired"
             }
+            Gap::Behind => "is stale, or knows that it lacks facts: see `meetsync status`",
             Gap::NotCaughtUp | Gap::TooMuchToRead => "has not caught up",
         };
         context.output.advise(&format!("Another device may list more, since this one {why}."));
     }
 }
 
-fn devices(list: &DeviceList, teams: &TeamList, digits: usize) -> Table {
-    let rosters = teams.teams.iter().filter_map(|listed| Some((&listed.team, listed.roster.as_ref()?)));
-    let teams_of = rosters
-        .flat_map(|(team, roster)| roster.members.iter().map(move |key| (*key, team)))
-        .into_group_map();
+/// The teams that list each device. They can lie outside the scope that is listed.
+fn teams_of(client: &mut Client, list: &DeviceList) -> Result<HashMap<Key, Vec<Scope>>> {
+    let mut teams: HashMap<_, _> = list.devices.iter().map(|one| (one.key, Vec::new())).collect();
+    let mut query = Some(ListQuery::default());
+    while let Some(page) = query.map(|query| client.teams(&query)).transpose()? {
+        for ListedTeam { team, roster, .. } in page.shown.teams {
+            for key in roster.into_iter().flat_map(|roster| roster.members) {
+                teams.entry(key).and_modify(|teams| teams.push(team.clone()));
+            }
+        }
+        query = page.shown.next.map(|next| ListQuery { from: Some(next), ..ListQuery::default() });
+    }
+    Ok(teams)
+}
+
+fn devices(list: &DeviceList, teams_of: &HashMap<Key, Vec<Scope>>, digits: usize) -> Table {
     let row = |one: &KeySummary| {
         [
             format!("{:.digits$}", one.key),

@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Scope};
+use meetsync::fact::{Key, Role, Scope};
 use meetsync::ticket::Nickname;
 use meetsync::{InForce, NotInForce, Standing};
 use meetsync_admin::{Conflict, KeySummary};
@@ -216,6 +216,14 @@ pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result
     for member in known.iter().filter(|member| member.standing != Standing::Trusted) {
         let (key, standing) = (context.names().label(&member.key), describe::standing(member.standing));
         context.output.advise(&format!("That does not let {key} in: it is {standing}."));
+    }
+    for subkey in
+        known.iter().filter(|one| (one.standing, one.role) == (Standing::Trusted, Some(Role::Subkey)))
+    {
+        let key = context.names().label(&subkey.key);
+        context.output.advise(&format!(
+            "That does not let {key} in: a subkey acts only for the teams that list its sponsor."
+        ));
     }
     Ok(Exit::Yes)
 }

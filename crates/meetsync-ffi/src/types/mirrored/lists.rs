@@ -188,13 +188,16 @@ struct PastRoster {
     pub date: Date,
     /// How many keys it lists.
     pub member_count: u32,
-    /// The roster that it is compared with, of the next lower version that is held. Of several, it is the signer's own,
+    /// The roster that it is compared with, of the version just below, if that is held. Of several, it is the signer's own,
     /// or else one that is live or cut off as this one is.
     pub previous: Option<FactId>,
     /// The keys that it lists and `previous` does not.
     pub added: Vec<Key>,
     /// The keys that `previous` lists and it does not.
     pub removed: Vec<Key>,
+    /// All its members, if the version just below is not held. What its signer changed is then not known, so `added` and
+    /// `removed` are empty.
+    pub listed: Option<Vec<Key>>,
 }
 
 /// What a roster counts for now.

@@ -4,8 +4,9 @@
 //! and those that the peer brought.
 //!
 //! Each proof also has a slot in a file, which is never synced. One that is lost, torn or of another log only makes
-//! the device claim less, and an old one is still true.
+//! the device claim less, and an old one is still true. A compaction moves the proofs to its new log.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error};
-use crate::fact::{Date, Key, Role};
+use crate::fact::{Date, FactId, Key, Role};
 use crate::fair_queue::cap_spans;
 use crate::meeting::SharedRevocations;
 use crate::platform::{Clock, Disk};
@@ -30,7 +31,7 @@ const MAX_SPAN_BYTES: usize = 640;
 
 /// What a meeting has shown a peer to hold: the revocation markers in these spans that were in the log up to `log_end`,
 /// and what the peer `brought`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Proof {
     peer: Subtree,
     marks: Vec<Span>,
@@ -158,6 +159,51 @@ impl ReachLog {
     }
 }
 
+/// The proofs, and where the revocations that they speak of were in the log before a compaction.
+struct BeforeCompaction {
+    proofs: Vec<Proof>,
+    positions: HashMap<Mark, Position>,
+}
+
+/// A revoked key, and the enrollment that has made it a member since, if the record is that.
+type Mark = (Key, Option<FactId>);
+
+/// Each record that revokes a key or makes a revoked key a member, and where it lies. The oldest comes first.
+fn marks(view: &View) -> Result<Vec<(Mark, Range<Position>)>> {
+    let mut marks = Vec::new();
+    for record in view.latest_revocations()? {
+        let record = record?;
+        let enrollment = record.fact.as_enrollment().map(|_| record.fact.id());
+        marks.extend(record.fact.subject().map(|key| ((key, enrollment), record.at..record.end())));
+    }
+    marks.reverse();
+    Ok(marks)
+}
+
+impl BeforeCompaction {
+    /// The same proofs about the log of `view`.
+    fn moved_to(self, view: &View) -> Result<Vec<Proof>> {
+        let old_position = |mark| self.positions.get(&mark).copied().unwrap_or(Position::MAX);
+        let marks = marks(view)?.into_iter().map(|(mark, new)| (old_position(mark), new)).collect_vec();
+        // A compaction keeps their order, but a repair may have come in between.
+        if !marks.is_sorted_by_key(|(old, _)| *old) {
+            return Ok(Vec::new());
+        }
+        let moved = |part: Range<Position>| {
+            let before = |at| marks.partition_point(|(old, _)| *old < at);
+            let within = &marks[before(part.start)..before(part.end)];
+            Some(within.first()?.1.start..within.last()?.1.end)
+        };
+        let mut proofs = self.proofs;
+        for proof in &mut proofs {
+            proof.log_end = moved(0..proof.log_end).map_or(0, |part| part.end);
+            proof.brought = proof.brought.drain(..).filter_map(moved).collect();
+            proof.cursor = view.cursor_at(proof.end())?;
+        }
+        Ok(proofs)
+    }
+}
+
 fn write_slot(disk: &dyn Disk, slot: usize, proof: &Proof) -> Result<()> {
     let mut bytes = vec![0; SLOT_BYTES - files::CHECKSUM_BYTES];
     postcard::to_slice(proof, &mut bytes).map_err(std::io::Error::other)?;
@@ -180,9 +226,55 @@ impl Device {
         }
     }
 
+    /// Runs a compaction, and moves the proofs to its new log. If that fails, the device only claims less.
+    pub(in crate::device) fn keeping_reach<T>(&self, compact: impl FnOnce() -> T) -> T {
+        let before =
+            self.store().view().and_then(|view| Ok((view.generation(), self.before_compaction(&view)?)));
+        let outcome = compact();
+        let moved = before.and_then(|(generation, before)| match self.store().view()? {
+            view if view.generation() == generation => Ok(()),
+            view => self.take_moved(before.moved_to(&view)?, &view),
+        });
+        if let Err(error) = moved {
+            tracing::warn!(%error, "could not keep the record of whom the revocations have reached");
+        }
+        outcome
+    }
+
+    fn before_compaction(&self, view: &View) -> Result<BeforeCompaction> {
+        let (mut reach, mut proofs) = (self.0.reach.lock(), Vec::new());
+        reach.load(view, self.store().disk());
+        for proof in reach.slots.iter().flatten() {
+            proofs.extend(proof.is_of(view)?.then(|| proof.clone()));
+        }
+        drop(reach);
+        Ok(BeforeCompaction {
+            proofs,
+            positions: marks(view)?.into_iter().map(|(mark, at)| (mark, at.start)).collect(),
+        })
+    }
+
+    /// They get the slots that no meeting has taken since the compaction.
+    fn take_moved(&self, mut proofs: Vec<Proof>, view: &View) -> Result<()> {
+        let (mut reach, disk) = (self.0.reach.lock(), self.store().disk());
+        reach.load(view, disk);
+        for slot in 0..SLOTS {
+            if reach.slots.get(slot).and_then(Option::as_ref).map_or(Ok(false), |held| held.is_of(view))? {
+                continue;
+            }
+            let Some(proof) = proofs.pop() else { break };
+            write_slot(disk, slot, &proof)?;
+            match reach.slots.get_mut(slot) {
+                Some(held) => *held = Some(proof),
+                None => reach.slots.push(Some(proof)),
+            }
+        }
+        Ok(())
+    }
+
     /// The peers that a meeting has shown to hold the revocation of `key`, each with the age of the last such meeting,
     /// the latest first. Others may have it too: only the meeting that brought it and those that began later count, and only
-    /// those since the store was last compacted or repaired. It works when stale.
+    /// those since the store was last repaired. It works when stale.
     ///
     /// `None` unless `key` is a revoked root, admin or device whose sponsors are all trusted. Meetings compare no others.
     pub fn reached_by_revocation(&self, key: &Key) -> Result<Option<Vec<(Key, Duration)>>, Error> {
@@ -212,7 +304,6 @@ impl Device {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fact::FactId;
 
     fn met(sponsor: u8, number: usize) -> Proof {
         Proof {

@@ -36,7 +36,7 @@ const MAX_FALSE_EACH: usize = 8;
 pub struct LaterKeys {
     /// Those that are not revoked. The key before each has signed for it.
     pub keys: Vec<Key>,
-    /// False if there may be more: the device is partial, has not caught up, or had too much to read, or an admin is revoked.
+    /// False if there may be more: the device is partial, stale or lacks facts, or had too much to read, or an admin is revoked.
     pub is_complete: bool,
     /// The list is incomplete only because an admin is revoked. A key that it lacks is cut off, and so needs no warning. If a
     /// handover brings that key back, the sponsor's word on the move comes with it.
@@ -94,6 +94,7 @@ impl Device {
     /// As [`Self::later_keys`], in one search. `known` has keys and their earlier keys, and `is_all` says that it lacks
     /// none of those.
     pub(super) fn unrevoked_keys_after(&self, known: Vec<Key>, is_all: bool) -> Result<LaterKeys, Error> {
+        let is_all = is_all && !self.is_behind()?;
         let all = self.keys_after(known)?;
         let (trust, mut keys) = (self.trust()?, Vec::new());
         for later in all.found {
@@ -105,8 +106,9 @@ impl Device {
     /// The same, with those that are revoked.
     #[doc(hidden)]
     pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
+        let is_behind = self.is_behind()?;
         let Findings { found, others } = self.keys_after(vec![key])?;
-        LaterKeys::new(&self.trust()?, found, others.is_ok())
+        LaterKeys::new(&self.trust()?, found, others.is_ok() && !is_behind)
     }
 
     /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does

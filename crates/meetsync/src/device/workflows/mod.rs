@@ -2,6 +2,7 @@
 //! They only ask and sign, and no answer depends on them.
 
 pub(super) mod batches;
+mod behind;
 pub(super) mod earlier_keys;
 pub(super) mod handover;
 pub(super) mod later_keys;

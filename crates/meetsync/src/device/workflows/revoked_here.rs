@@ -82,6 +82,26 @@ impl Device {
         if has_changed { revoked.save(self) } else { Ok(()) }
     }
 
+    /// The revocations of the subkeys that this device has revoked, the latest first, and whether it has revoked no admin
+    /// or device since. It reads all revocations, and goes by no date.
+    #[cfg(feature = "internals")]
+    #[doc(hidden)]
+    pub fn subkeys_revoked_here(&self) -> Result<(Vec<crate::fact::Fact>, bool), Error> {
+        let (noted, trust) = (RevokedHere::of(self).entries, self.trust()?);
+        let (view, mut subkeys, mut is_last) = (trust.view(), Vec::new(), None);
+        for record in view.latest_revocations()? {
+            if let Some((revocation, key)) =
+                record.map(|it| it.fact.revocation().cloned().zip(it.fact.revoked_key()))?
+                && (revocation.author() == self.key() || noted.contains_key(&key))
+            {
+                let is_subkey = !view.is_revoked_member(&key)?;
+                is_last.get_or_insert(is_subkey);
+                subkeys.extend(is_subkey.then_some(revocation));
+            }
+        }
+        Ok((subkeys, is_last == Some(true)))
+    }
+
     /// For a store that is to replace that of `old`. Another's revocation of the same key may come first in it.
     #[doc(hidden)]
     pub fn carry_over_revoked_here(&self, old: &Device) -> Result<(), Error> {

@@ -239,7 +239,8 @@ impl View {
     }
 
     /// The records that revoked roots, admins and devices, newest first from position `from` down. `unenrolled` has the
-    /// revoked keys of which no enrollment is held, in that order. A compaction flags those that were members.
+    /// revoked keys of which no enrollment is held, in that order. A compaction flags those that were members. Any other
+    /// may have been one too, so it is left out only if its signer is revoked, who may have made it up.
     pub fn member_revocations(
         &self,
         from: Position,
@@ -249,11 +250,17 @@ impl View {
         scan.skip_to(&schema::latest_revocations().with(from))?;
         let enrolled = std::iter::from_fn(move || scan.next_position().transpose()).map(|at| self.read(at?));
         let unenrolled = unenrolled.into_iter().filter(move |(at, _)| *at <= from);
-        let flagged = unenrolled
+        let unenrolled = unenrolled
             .map(|(_, key)| self.revoking(&key))
             .flatten_ok()
-            .filter_ok(|record| record.is_of_member);
+            .map(|record| {
+                let record = record?;
+                let signer = record.fact.revocation().map(Fact::author).filter(|_| !record.is_of_member);
+                let is_doubtful = signer.map_or(Ok(false), |signer| self.is_revoked(&signer))?;
+                Ok((!is_doubtful).then_some(record))
+            })
+            .flatten_ok();
         let place = |record: &Result<Record>| record.as_ref().map_or(Position::MAX, |record| record.at);
-        Ok(enrolled.merge_by(flagged, move |a, b| place(a) >= place(b)))
+        Ok(enrolled.merge_by(unenrolled, move |a, b| place(a) >= place(b)))
     }
 }

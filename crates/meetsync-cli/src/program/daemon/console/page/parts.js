@@ -136,6 +136,7 @@ export const staleNote = ({ stale }) =>
 const GAPS = {
   not_kept: "keeps only some scopes",
   not_caught_up: "has not caught up",
+  behind: "is stale, or knows that it lacks facts",
   cut_off: "may lack what a revoked admin has signed, or what a compaction or repair has dropped",
 };
 

@@ -1,0 +1,15 @@
+# Bug 11414: `reach` forgot every meeting after `compact`
+
+Status: fixed.
+
+**Found by** an independent check of the operator's tools, on release 0.3.0.
+
+A driver carried a revocation to three peers, and compacted its store. `reach` then said that nobody had heard.
+
+**Cause.** The proof that a meeting leaves names positions in the log, which a compaction rewrites.
+
+**Fix.** The compaction notes where each revocation was, and moves the proofs to the new positions. If the order of the revocations has changed, it moves none.
+
+**Cost.** A compaction reads all revocations twice more. A repair, a crash just after the new log is in place, and a meeting during the compaction still make the device claim less. It never claims more.
+
+**Test.** `test_reach_after_a_compaction` in `honest_refusals/test_whole_lists.py`.
