@@ -32,6 +32,11 @@ class TwoRegions(ProcessTest):
         for device in devices:
             device.ok("meet", self.root.address)
 
+    def fresh(self, device):
+        """A stale device calls no list complete, whatever it holds."""
+        self.gather(device.serve())
+        return device
+
 
 class OtherKeys(TwoRegions):
     def move_south(self, keep):
@@ -47,19 +52,19 @@ class OtherKeys(TwoRegions):
         )
         self.gather(sam, self.alma)
 
-    def are_complete(self):
+    def are_complete(self, after_a_meeting=False):
         paths = (
             f"later-keys?key={self.old}",
             f"earlier-keys?key={self.new}",
             "replaced-keys",
             f"earlier-keys?key={self.old}",
         )
-        self.alma.serve()
+        self.fresh(self.alma) if after_a_meeting else self.alma.serve()
         return [self.alma.api("GET", f"/v1/{path}")[1]["is_complete"] for path in paths]
 
     def test_a_partial_admin_is_sent_to_a_whole_device_which_names_the_new_key(self):
         self.move_south("north")
-        self.assertEqual(self.are_complete(), [False, False, False, True])
+        self.assertEqual(self.are_complete(after_a_meeting=True), [False, False, False, True])
         self.assertRegex(
             self.alma.run("revoke", self.old, "--yes").stdout,
             "(?s)may have a NEW KEY.*--preview",
@@ -74,7 +79,9 @@ class OtherKeys(TwoRegions):
 
     def test_control_a_whole_admin_knows(self):
         self.move_south(None)
-        self.assertEqual(self.are_complete(), [True] * 4)
+        self.assertEqual(self.are_complete(), [False, True, True, True], "it has just started")
+        self.alma.stop()
+        self.assertEqual(self.are_complete(after_a_meeting=True), [True] * 4)
 
     def test_a_preview_for_a_script_names_the_new_key_too(self):
         self.move_south("north")
@@ -114,7 +121,7 @@ class OtherKeys(TwoRegions):
         for name in "idle", "sam":
             self.root.ok("revoke", name, "--yes")
         self.gather(self.alma)
-        for device in self.root, self.alma, self.admin("late", "north"):
+        for device in self.root, self.fresh(self.alma), self.fresh(self.admin("late", "north")):
             scopes = (), ("--scope", "south"), ("--scope", "south/t"), ("--scope", "north")
             gaps = [device.ok("list", "devices", *scope).get("gap") for scope in scopes]
             self.assertEqual(gaps, ["cut_off", "cut_off", "cut_off", None])
@@ -126,7 +133,7 @@ class OtherKeys(TwoRegions):
         self.root.ok("compact", "--yes")
         self.root.ok("snapshot", self.home / "stick")
         late.ok("provision", self.home / "stick")
-        self.assertEqual(late.ok("list", "devices").get("gap"), "cut_off")
+        self.assertEqual(self.fresh(late).ok("list", "devices").get("gap"), "cut_off")
 
     def test_and_one_that_was_away_between_the_move_and_the_fall(self):
         away, sam = self.admin("away", "north"), self.admin("sam", "south")
@@ -144,7 +151,7 @@ class OtherKeys(TwoRegions):
 class Commands(TwoRegions):
     def test_those_that_list_say_what_the_device_may_lack(self):
         gaps = {
-            self.admin("whole", "north"): None,
+            self.fresh(self.admin("whole", "north")): None,
             self.admin("partial", "north", keep="north"): "not_kept",
             self.root.sponsor("new"): "not_caught_up",
         }
@@ -188,8 +195,10 @@ class Removals(TwoRegions):
     def test_a_compacted_store_keeps_its_gap_through_an_older_snapshot(self):
         self.root.ok("snapshot", self.home / "stick")
         self.rescue_after_a_compaction(does_admin_fall=True)
+        witness = self.fresh(self.admin("witness", "east"))
         self.root.stop()
         self.root.ok("provision", self.home / "stick")
+        self.root.serve().ok("meet", witness.address)
         self.assertEqual(self.root.ok("list", "devices").get("gap"), "cut_off")
 
     def test_a_compacted_stores_snapshot_hands_on_its_gap(self):
@@ -197,7 +206,7 @@ class Removals(TwoRegions):
         self.rescue_after_a_compaction(does_admin_fall=True)
         self.root.ok("snapshot", self.home / "stick")
         depot.ok("provision", self.home / "stick")
-        self.assertEqual(depot.ok("list", "devices").get("gap"), "cut_off")
+        self.assertEqual(self.fresh(depot).ok("list", "devices").get("gap"), "cut_off")
 
     def test_control_it_gets_its_place_if_no_admin_of_its_team_has_fallen(self):
         self.assertIsNotNone(
