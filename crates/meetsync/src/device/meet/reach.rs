@@ -126,6 +126,22 @@ impl ReachLog {
         write_slot(disk, slot, new)
     }
 
+    /// Proofs that a compaction has moved get the slots that no meeting has taken since the compaction.
+    fn take_moved(&mut self, mut proofs: Vec<Proof>, view: &View, disk: &dyn Disk) -> Result<()> {
+        for slot in 0..SLOTS {
+            if self.slots.get(slot).and_then(Option::as_ref).map_or(Ok(false), |held| held.is_of(view))? {
+                continue;
+            }
+            let Some(proof) = proofs.pop() else { break };
+            write_slot(disk, slot, &proof)?;
+            match self.slots.get_mut(slot) {
+                Some(held) => *held = Some(proof),
+                None => self.slots.push(Some(proof)),
+            }
+        }
+        Ok(())
+    }
+
     fn slot_for(&mut self, new: &Proof) -> usize {
         let replaced = self.slots.iter().position(|old| old.as_ref().is_some_and(|old| new.replaces(old)));
         if let Some(slot) = replaced.or_else(|| self.slots.iter().position(Option::is_none)) {
@@ -233,7 +249,10 @@ impl Device {
         let outcome = compact();
         let moved = before.and_then(|(generation, before)| match self.store().view()? {
             view if view.generation() == generation => Ok(()),
-            view => self.take_moved(before.moved_to(&view)?, &view),
+            view => {
+                let proofs = before.moved_to(&view)?;
+                self.with_reach(&view, |reach| reach.take_moved(proofs, &view, self.store().disk()))
+            }
         });
         if let Err(error) = moved {
             tracing::warn!(%error, "could not keep the record of whom the revocations have reached");
@@ -241,35 +260,23 @@ impl Device {
         outcome
     }
 
-    fn before_compaction(&self, view: &View) -> Result<BeforeCompaction> {
-        let (mut reach, mut proofs) = (self.0.reach.lock(), Vec::new());
+    /// A compaction does not wait for a meeting that is at the proofs, and works on their file instead.
+    fn with_reach<T>(&self, view: &View, work: impl FnOnce(&mut ReachLog) -> T) -> T {
+        let (mut held, mut from_file) = (self.0.reach.try_lock(), ReachLog::default());
+        let reach = held.as_deref_mut().unwrap_or(&mut from_file);
         reach.load(view, self.store().disk());
-        for proof in reach.slots.iter().flatten() {
-            proofs.extend(proof.is_of(view)?.then(|| proof.clone()));
+        work(reach)
+    }
+
+    fn before_compaction(&self, view: &View) -> Result<BeforeCompaction> {
+        let mut proofs = Vec::new();
+        for proof in self.with_reach(view, |reach| reach.slots.clone()).into_iter().flatten() {
+            proofs.extend(proof.is_of(view)?.then_some(proof));
         }
-        drop(reach);
         Ok(BeforeCompaction {
             proofs,
             positions: marks(view)?.into_iter().map(|(mark, at)| (mark, at.start)).collect(),
         })
-    }
-
-    /// They get the slots that no meeting has taken since the compaction.
-    fn take_moved(&self, mut proofs: Vec<Proof>, view: &View) -> Result<()> {
-        let (mut reach, disk) = (self.0.reach.lock(), self.store().disk());
-        reach.load(view, disk);
-        for slot in 0..SLOTS {
-            if reach.slots.get(slot).and_then(Option::as_ref).map_or(Ok(false), |held| held.is_of(view))? {
-                continue;
-            }
-            let Some(proof) = proofs.pop() else { break };
-            write_slot(disk, slot, &proof)?;
-            match reach.slots.get_mut(slot) {
-                Some(held) => *held = Some(proof),
-                None => reach.slots.push(Some(proof)),
-            }
-        }
-        Ok(())
     }
 
     /// The peers that a meeting has shown to hold the revocation of `key`, each with the age of the last such meeting,

@@ -298,6 +298,8 @@ fn an_earlier_key_that_many_keys_name_is_searched_once() {
 fn a_search_that_passes_over_a_sponsor_says_so() {
     let [root, ..] = roots();
     let phone = Phone::caught_up(&root);
+    // A stale device calls no list of later keys complete.
+    meet(&phone, &Phone::caught_up(&roots()[1]));
     let is_complete = Vec::from_iter((0..6).map(|n| {
         let sponsor = root.enroll(&format!("sponsor {n}"), Role::Admin, "n");
         let new = sponsor.enroll("new", Role::Device, "n");
