@@ -12,6 +12,8 @@ A store was restored, and the second folder's `acknowledged` failed to open once
 
 A store whose file `paired` could not be made still passes for a new one after another store has run. That gives no wrong yes, since any store that the second folder does not name is checked against the names.
 
+The first form of this fix left the daemon's first meeting after such a failure cut, since a request to meet was the one request that did not try the check again. It now does.
+
 **Tests.** The sweeps in `store/continuity.rs`, which fail each call of a start and of a provisioning in turn.
 
 **Cost.** A device whose `acknowledged` exists and cannot be opened refuses until it can. A file that is missing, or has a bad sector, stops nothing.

@@ -144,6 +144,9 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
     responses((status = OK, body = Report))
 )]
 async fn meet(State(node): Shared, Json(request): Json<MeetRequest>) -> Reply {
+    // A store that could not be checked would only swap revocations. The meeting's report says so if that stays.
+    let retrying = node.clone();
+    _ = super::threads::run(move || super::maintenance::retry_if_unusable(&retrying)).await;
     super::following::pass_on_earlier_keys_now(node.clone()).await;
     respond(&meetings::dial(node, request).await?)
 }
