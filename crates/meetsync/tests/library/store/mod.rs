@@ -2,6 +2,7 @@ mod ahead;
 mod bad_disks;
 mod ballast;
 mod compaction;
+mod continuity;
 mod damage;
 mod excess;
 mod failed_reads;
