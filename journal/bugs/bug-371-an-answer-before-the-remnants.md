@@ -1,6 +1,6 @@
 # Bug 371: an answer came from an older roster before the remnants were back
 
-Status: limit A. **Damage destroys a roster that removes a member, and no peer brings a copy for a whole period.** The device refuses during that period. Afterwards it answers from the older roster, as its witnesses do. A destroyed removal looks just like a destroyed harmless roster, and waiting without end would stop that team for good.
+Status: fixed.
 
 **Found by:** an independent check of the fix of bug 207, by reading. A check of the fix of bug 320 staged it.
 
@@ -113,3 +113,9 @@ The flush also waits while less than 1 MiB is free above the reserve (`MOST_TABL
 
 Damage that takes records which no index names now opens [the gap](../decisions/the-gap.md). `and_one_that_came_just_before_a_kill` and `also_if_the_disk_is_nearly_down_to_its_reserve` have lost their marks.
 Only the second of the two arguments above is left, which an independent check had upheld. Its marked test is `a_removal_that_nobody_brings_within_a_period_allows_nobody`.
+
+## The quiet wait
+
+**Fixed.** A verified roster is no longer given up while it would decide. After a period its wait [turns quiet](../decisions/the-quiet-wait.md), and stops only this device's answers about that team. The marked test has lost its mark. [Bug 11110](bug-11110-an-unnamed-removal-is-given-up.md) has what is left.
+
+**Cost:** if no peer has a copy and the team signs no further roster, that team is refused on this device until the operator's declaration.

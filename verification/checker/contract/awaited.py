@@ -1,9 +1,12 @@
-"""A fact that a full disk declined, or a roster that damage took, may be awaited across restarts, but only while it is missing, and for one period with room."""
+"""A fact that a full disk declined, or a roster that damage took, may be awaited across restarts, but only while it is missing, and for one period with room.
+
+After that period, only a roster above the version in force is still awaited.
+"""
 from typing import Any
 
 from ..judge.gap import time_between_meetings
 from ..judge.history import TIGHT_DISK_BYTES, Call, History, Run
-from ..judge.lost_rosters import lacks_roster, may_have_lost
+from ..judge.lost_rosters import lacks_roster, may_have_lost, surely_in_force
 from ..judge.rules import Trust
 
 
@@ -20,11 +23,19 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
                 return True
             tight = [each.end for each in item.all_calls if each.free < TIGHT_DISK_BYTES and each.start <= call.end]
             waited += time_between_meetings(item, max(tight, default=0), call.start)
-            if waited >= history.boots[0]["stale_after"]:
+            if waited >= history.boots[0]["stale_after"] and not lacks_later_roster(history, call, held):
                 return False
             if tight:
                 return lacks_fact(history, held, call.staleness["signer"], max(tight))
     return False
+
+
+def lacks_later_roster(history: History, call: Call, held: Trust) -> bool:
+    """Whether the awaited signer has a roster for the team of `call` that is not `held`, above the version in force."""
+    rosters = history.catalog.rosters.get(call.args.get("team"), [])
+    in_force = surely_in_force(rosters, held, call.run.most_trust(call.end))
+    lacked = (id for id in rosters if history.views[id]["author"] == call.staleness["signer"] and not held.holds(id))
+    return any(history.catalog.body(id)["version"] > in_force for id in lacked)
 
 
 def lacks_fact(history: History, held: Trust, signer: str, signed_by: float) -> bool:

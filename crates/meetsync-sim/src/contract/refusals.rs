@@ -167,7 +167,7 @@ impl Record {
             Staleness::RevocationDeclined { .. } => ("refused: revocation declined", may_have_declined, None),
             Staleness::NoRoom { subtree: None } => ("refused: disk full", self.may_suspect_disk(), None),
             Staleness::NoRoom { .. } => ("refused: subtree full", self.has_been_cramped, None),
-            Staleness::FactAwaited { signer } => {
+            Staleness::FactAwaited { signer, .. } => {
                 let has_lost =
                     self.lost_rosters.iter().any(|it| it.author() == *signer && !self.held.holds(it));
                 ("refused: fact awaited", self.may_suspect_disk() || self.has_been_cramped || has_lost, None)

@@ -295,11 +295,29 @@ impl Node {
         Ok(is_needed)
     }
 
+    /// A period has passed since all held the same facts. Promise 10 allows an operator for a lost roster that nobody has
+    /// replaced. The declaration would end the waits for revocations first, so it must not have any of those.
+    pub fn give_up_lost_rosters(&mut self, teams: &[meetsync::fact::Scope]) -> Checked {
+        let is_lost = |team| match self.device.as_ref().map(|device| device.roster(team)) {
+            Some(Err(Error::Stale(Staleness::FactAwaited { signer, .. }))) => {
+                self.observer.may_have_lost_latest(team, signer)
+            }
+            _ => false,
+        };
+        if teams.iter().any(is_lost) && !self.observer.may_have_alarm && self.too_many_to_name().is_empty() {
+            self.event("lost rosters given up", "");
+            self.observer.gap.may_be_forgotten();
+            self.record.declared_handed_in();
+            self.call(Device::declare_handed_in_again)?;
+        }
+        Ok(())
+    }
+
     /// The revoked keys of a sponsor below which it still waits, if they are more than it can name. Promise 10 allows an
     /// operator for that wait, and for no other.
     pub fn too_many_to_name(&self) -> BTreeSet<Key> {
         let why = self.device.as_ref().and_then(|device| device.status().ok()?.partly_stale);
-        let Some(Staleness::FactAwaited { signer }) = why else { return BTreeSet::new() };
+        let Some(Staleness::FactAwaited { signer, .. }) = why else { return BTreeSet::new() };
         let keys = self.env.registry.revoked_keys_of(signer);
         let are_too_many =
             keys.len() > self.settings.caps.named_keys && self.observer.may_await_too_many_below(signer);

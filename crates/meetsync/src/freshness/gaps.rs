@@ -10,7 +10,7 @@ use super::Agreement;
 use super::support::HasSay;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::Scope;
-use crate::ingest::{Awaited, Cause, LackedRoster, is_gap, may_replace};
+use crate::ingest::{Awaited, Cause, LackedRoster, may_lie_below, may_replace};
 use crate::store::{self, Subtree, View};
 
 /// The facts of which an answer needs all.
@@ -36,14 +36,14 @@ impl Subject<'_> {
     fn includes_awaited(self, view: &View, fact: &Awaited) -> store::Result<bool> {
         match self {
             Self::Team(team, lowest) => fact.matters_to(view, team, lowest),
-            Self::Below(tops) => Ok(tops.iter().any(|top| top.holds(&fact.chain))),
+            Self::Below(tops) => Ok(tops.iter().any(|top| fact.may_lie_below(top))),
         }
     }
 
     fn includes_lacked(self, lacked: &LackedRoster) -> bool {
         match self {
             Self::Team(team, lowest) => may_replace(lacked, team, lowest),
-            Self::Below(tops) => is_gap(lacked) || tops.iter().any(|top| top.holds(&lacked.0)),
+            Self::Below(tops) => tops.iter().any(|top| may_lie_below(lacked, top)),
         }
     }
 }

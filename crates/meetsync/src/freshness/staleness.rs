@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::fact::Key;
+use crate::fact::{Key, Scope};
 
 /// Why a device refuses a privileged request, and what cures that.
 ///
@@ -83,18 +83,14 @@ too many came to remember them all: give it them all, and then declare that they
     },
     /// It declined a roster, an enrollment or a revocation that could change this answer, or lost such a roster, and may
     /// still lack it.
-    #[error(
-        "it had no room for a roster or an enrollment that {signer:.8} signed, or for revocations below that key, or has \
-         lost such a roster to damage, and may still lack it; if that key's allowance is used up, have its sponsor raise it \
-         or revoke the key. Then meet a device that has the fact, or have an admin sign that roster anew, \
-         even if stale, and again until its version is above the missing one. If none has it, it is \
-         given up after one period with room. But while a sector of its disk is unreadable, only a later version \
-         replaces a lost roster. Nor does it give up revocations that it has seen: if the refusal stays, rescue \
-         {signer:.8} under a fresh key, or import them all and declare that they were handed in again"
-    )]
+    #[error("{}", fact_awaited(.signer, .team, .version))]
     FactAwaited {
         /// The key that signed it.
         signer: Key,
+        /// The roster's team, if it is one that the disk has lost or declined.
+        team: Option<Scope>,
+        /// The version of that roster.
+        version: Option<u64>,
     },
     /// Its disk was full, failed or was damaged, and it may lack rosters that it cannot name. So it answers nothing
     /// about teams. It still answers about keys.
@@ -149,6 +145,25 @@ fn not_agreed(subtree: &Option<Key>) -> String {
          says that it awaits or has missed facts is no witness for the teams concerned. If this device's disk is full, \
          or that peer's, first free some space there"
     )
+}
+
+fn fact_awaited(signer: &Key, team: &Option<Scope>, version: &Option<u64>) -> String {
+    match team.as_ref().zip(*version) {
+        Some((team, version)) => format!(
+            "it lacks version {version} of the roster of \"{team}\", which {signer:.8} signed, and which was lost from its \
+             store or declined by its disk; meet a device that has the fact, or have an admin sign a version above \
+             {version}, even if stale. If nobody can, wait for one period with room, and then declare that the facts were \
+             handed in again. That allows any member whom the lost roster removed"
+        ),
+        None => format!(
+            "it had no room for a roster or an enrollment that {signer:.8} signed, or for rosters or revocations below \
+             that key, or damage has left only a trace of such a roster; if that key's allowance is used up, have its \
+             sponsor raise it or revoke the key. Then meet a device that has the fact, and each device that brought \
+             rosters while there was no room. Otherwise this ends after one period with room. But it does not give up \
+             revocations that it has seen: if the refusal stays, rescue {signer:.8} under a fresh key, or import them all \
+             and declare that they were handed in again"
+        ),
+    }
 }
 
 fn facts_missed(peer: &Option<Key>) -> String {

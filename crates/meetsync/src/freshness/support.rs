@@ -277,9 +277,11 @@ impl AnswerContext<'_> {
         matters: impl Fn(&Awaited) -> crate::store::Result<bool>,
     ) -> Result<Option<Staleness>, NoAnswer> {
         let view = self.trust.view();
-        // A root's revocation is awaited in the whole tree, which has no signer of its own.
-        let signer = |fact: Awaited| *fact.chain.last().unwrap_or(&view.roots()[0]);
-        Ok(self.trust.awaited(matters)?.map(|fact| Staleness::FactAwaited { signer: signer(fact) }))
+        Ok(self.trust.awaited(matters)?.map(|fact| {
+            let (team, version) = fact.lost_roster().map(|(team, version)| (team.clone(), version)).unzip();
+            // A root's revocation is awaited in the whole tree, which has no signer of its own.
+            Staleness::FactAwaited { signer: *fact.chain.last().unwrap_or(&view.roots()[0]), team, version }
+        }))
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64, has_say: HasSay) -> Result<Support, NoAnswer> {

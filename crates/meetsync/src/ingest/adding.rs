@@ -1,15 +1,13 @@
 //! Takes facts from the device's own operator, or from a snapshot: all that are valid, and as pending those that may be.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 
-use super::awaited::Source;
 use super::checking::are_urgent;
-use super::commit_builder::{CommitBuilder, FactSource};
+use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Cause, Intake, Ledger, Refusal};
-use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
 use crate::store::{Prefetch, Record, Result, StoreError, Subtree, View};
@@ -133,24 +131,14 @@ impl Ledger {
         let hash = || FactId::of(&deciding.clone().flat_map(|fact| fact.id().0).collect_vec());
         if declined.clone().next().is_none() {
             self.note_imported(hash);
-        } else if are_awaited && let Err(error) = self.await_added(declined, hash()) {
-            tracing::warn!(%error, "could not note the declined rosters");
+        } else if are_awaited {
+            let anywhere = Subtree::default();
+            self.note_dropped(declined.map(|fact| (fact, &anywhere)).collect(), Cause::Import(hash()));
         }
         let is_acknowledged = is_kept && !are_own && checked.iter().all(|fact| fact.is_ok());
         intakes.or_else(
             |error| if is_acknowledged { Ok(vec![Intake::Stored; checked.len()]) } else { Err(error) },
         )
-    }
-
-    fn await_added<'f>(&self, declined: impl Iterator<Item = &'f Fact> + Clone, batch: FactId) -> Result<()> {
-        let anywhere = Subtree::default();
-        let vias: HashMap<_, _> =
-            declined.clone().filter_map(|fact| Some((fact.id(), fact.via()?))).collect();
-        let depth = |fact: &&Fact| {
-            std::iter::successors(fact.via(), |id| vias.get(id).copied()).take(MAX_CHAIN + 1).count()
-        };
-        let signers_first = declined.sorted_by_cached_key(depth);
-        self.await_facts(signers_first.map(|fact| (fact, &anywhere)), Source::Other(Cause::Import(batch)))
     }
 
     fn commit_added(
@@ -208,7 +196,10 @@ impl Ledger {
             checked.iter().zip(&intakes).filter(is_unkept).filter_map(|(fact, _)| fact.as_ref().ok());
         let rosters = unkept.filter_map(|fact| Some((Reverse(fact.as_roster()?.version), fact)));
         for (_, roster) in rosters.sorted_by_key(|(version, _)| *version) {
-            commit_builder.admit(roster, FactSource::Peer)?;
+            // No allowance keeps out an operator's fact.
+            if let AddOutcome::OverAllowance(_) = commit_builder.admit(roster, FactSource::Peer)? {
+                commit_builder.admit_or_park(roster, FactSource::Store)?;
+            }
         }
         let is_cut_short = commit_builder.is_cut_short;
         if *are_of_snapshot && self.second_copy.is_none() {

@@ -60,7 +60,7 @@ impl Ledger {
                 if !is_held(name)? {
                     let decides = std::mem::take(&mut is_highest) && Some(name.version) >= in_force;
                     // Of other scopes, nobody would bring a partial store anything but heads.
-                    if decides || view.keep().is_none_or(|keep| keep.holds(team)) || is_head(name)? {
+                    if view.keep().is_none_or(|keep| keep.holds(team)) || is_head(name)? {
                         if decides { &mut deciding } else { &mut spare }.push(name.clone());
                     }
                 }

@@ -32,24 +32,35 @@ const ALL_SAVED: &str = "gap-saved";
 /// The longest name that the usual file systems take.
 const MAX_NAME_BYTES: usize = 255;
 
-/// A gap is reported to peers as a missing admin of the whole network, which release 077a285c understands too. These
+/// A gap is reported to peers as a missing admin of the whole network, which release 0.2.0 understands too. These
 /// keys stand for that admin's chain. Both are weak keys, whose signatures never verify, so nobody can enroll or revoke
-/// them.
-const NOT_RECEIVED: Key = Key([0; 32]);
-const LOST: Key = Key([0xff; 32]);
+/// them. Below a subtree's keys, they stand for any admin in that subtree.
+pub(super) const NOT_RECEIVED: Key = Key([0; 32]);
+pub(super) const LOST: Key = Key([0xff; 32]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Cause {
-    /// This peer was told that the disk is full. A later meeting that brings all its facts ends that.
+    /// This peer was told that the disk is full, or the disk has failed at its facts. A later meeting that brings all its facts ends that.
     HeldBackBy(Key),
-    /// The disk has declined more rosters or admins of an import than can be awaited by name. This is a hash of the ids in
+    /// The disk has declined rosters or admins of an import that cannot be awaited by name. This is a hash of the ids in
     /// that batch, and importing the same batch again ends it.
     Import(FactId),
     /// Nothing says what is missing, or who has it.
+    #[default]
     Unnamed,
     /// The device has caught up from a witness that lacked something, and has met no better one. It passes that warning
     /// on. Its own answers do not count that witness anyway, so this cause stops none, and a liar gains nothing by it.
     Inherited,
+}
+
+impl Cause {
+    pub(super) fn of_peer(peer: Option<Key>) -> Self {
+        peer.map_or(Self::Unnamed, Self::HeldBackBy)
+    }
+
+    pub(super) fn is_import(self) -> bool {
+        matches!(self, Self::Import(_))
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +88,8 @@ pub(super) struct Gap {
     network: NetworkId,
     clock: Arc<dyn Clock>,
     most_causes: usize,
+    /// The causes that only the marker names, so that they count after a restart.
+    for_next_start: Mutex<Vec<Cause>>,
     waits: Mutex<Arc<Waits>>,
     /// The uptime at the start, until the first review. Held while the waits are changed and saved.
     started: Mutex<Option<Duration>>,
@@ -118,13 +131,17 @@ impl Gap {
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
-        Ok(Self { disks, network, clock, most_causes, waits, started, save_at: None.into() })
+        let (for_next_start, save_at) = Default::default();
+        Ok(Self { disks, network, clock, most_causes, for_next_start, waits, started, save_at })
     }
 
     /// Returns once that is durable, or the disks have failed to take it.
     pub fn open(&self, cause: Cause) {
         let (_turn, before) = (self.started.lock(), self.waits());
-        let has_place = before.has(cause) || before.all.len() < self.most_causes;
+        let alike = before.all.iter().filter(|wait| wait.cause.is_import() == cause.is_import()).count();
+        // Each part of an import is a cause, so there are places for as many large imports as for peers.
+        let most = if cause.is_import() { self.most_causes.saturating_pow(2) } else { self.most_causes };
+        let has_place = before.has(cause) || alike < most;
         let cause = if has_place { cause } else { Cause::Unnamed };
         let mut waits = Waits::clone(&before);
         waits.all.retain(|wait| wait.cause != cause);
@@ -135,6 +152,16 @@ impl Gap {
         } else {
             tracing::warn!(?cause, "it may lack rosters that it cannot name");
             self.save(waits);
+        }
+    }
+
+    /// Has the gap open for these `causes` if the device restarts before the next call. They stand for names that it knows
+    /// and could not save.
+    pub fn open_at_next_start(&self, causes: Vec<Cause>) {
+        let _turn = self.started.lock();
+        if *self.for_next_start.lock() != causes {
+            *self.for_next_start.lock() = causes;
+            self.save(Waits::clone(&self.waits()));
         }
     }
 
@@ -197,7 +224,7 @@ impl Gap {
             [] => files::remove_if_there(disk, FILE),
             _ => write_note(disk, FILE, &(self.network, waits)),
         };
-        let mut unsaved = Vec::new();
+        let mut unsaved = self.for_next_start.lock().clone();
         if written.is_err() {
             let saved =
                 files::read_note::<(NetworkId, Waits)>(disk, FILE).filter(|(of, _)| *of == self.network);
@@ -213,7 +240,7 @@ impl Gap {
 
 /// Has the marker name the `unsaved` causes. Returns whether it names any, or did so before.
 fn mark(disk: &dyn Disk, unsaved: Vec<Cause>) -> Result<bool> {
-    let (mut others, name) = (markers(disk)?, marker_name(unsaved.iter().copied().sorted()));
+    let (mut others, name) = (markers(disk)?, marker_name(unsaved.iter().copied().sorted().dedup()));
     let matters = !unsaved.is_empty() || others.iter().any(|old| old != ALL_SAVED);
     let old = others.pop();
     let call_it = |name: String| match &old {
@@ -306,7 +333,7 @@ impl LedgerView<'_> {
 impl Ledger {
     /// To be called before `peer` is told that the disk is full.
     pub(crate) fn note_holding_back(&self, peer: &Subtree) {
-        self.gap.open(peer.last().map_or(Cause::Unnamed, |key| Cause::HeldBackBy(*key)));
+        self.gap.open(Cause::of_peer(peer.last().copied()));
     }
 
     /// A meeting that began at `as_of` has brought all that `peer` holds and both keep. The peer has `lacked` these.
@@ -349,14 +376,14 @@ impl Ledger {
 
     /// The disk has declined nothing of a batch. `hash` gives what [`Cause::Import`] would call it.
     pub(super) fn note_imported(&self, hash: impl FnOnce() -> FactId) {
-        if self.gap.causes().iter().any(|cause| matches!(cause, Cause::Import(_))) {
+        if self.gap.causes().iter().any(|cause| cause.is_import()) {
             let cause = Cause::Import(hash());
             self.gap.close(|wait| wait.cause == cause);
         }
     }
 
     /// Closes the gap because the operator says so.
-    pub(crate) fn close_gap(&self) {
+    pub(super) fn close_gap(&self) {
         self.gap.close(|_| true);
     }
 
@@ -369,7 +396,7 @@ impl Ledger {
 }
 
 /// Whether a peer's entry stands for its gap.
-pub(crate) fn is_gap((chain, ..): &LackedRoster) -> bool {
+fn is_gap((chain, ..): &LackedRoster) -> bool {
     matches!(chain[..], [NOT_RECEIVED | LOST])
 }
 
@@ -382,6 +409,9 @@ pub(crate) fn is_warning(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool>
 /// declined is named without its members, and does not count: a thief can bring that about anywhere.
 fn names_deciding_roster(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool> {
     for roster @ (chain, team, version, members) in lacked {
+        if chain.len() > 1 && chain.last() == Some(&LOST) && trust.is_live(chain)? {
+            return Ok(true);
+        }
         if members.is_some()
             && (*version, *members) != ANY_ROSTER
             && trust.view().lacks_too(roster)?

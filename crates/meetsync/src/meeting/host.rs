@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use super::opening::channel::LinkKey;
 use super::{Brought, CutSearches, Failure, LastPeer, Result, SurveyPlaces};
 use crate::Caps;
-use crate::fact::Fact;
+use crate::fact::{Fact, Key};
 use crate::freshness::Agreements;
 use crate::ingest::{Batch, DeadKeys, Delivery, Ledger, LedgerView, UnattachedOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
@@ -57,13 +57,14 @@ impl Host<'_> {
         if self.share.yield_turn() { Ok(()) } else { Err(Failure::NO_MEMORY) }
     }
 
+    /// For revocations. Any other fact needs [`Self::commit`], which is told its carrier.
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
-        self.commit(vec![self.ledger.check_in_parallel(groups)?])
+        self.commit(vec![self.ledger.check_in_parallel(groups)?], None)
     }
 
-    pub(super) fn commit(&self, batches: Vec<Batch>) -> store::Result<Vec<Delivery>> {
-        let deliveries = self.ledger.commit(batches, self.pause())?;
+    pub(super) fn commit(&self, batches: Vec<Batch>, carrier: Option<Key>) -> store::Result<Vec<Delivery>> {
+        let deliveries = self.ledger.commit(batches, carrier, self.pause())?;
         self.brought.inspect(|brought| brought.add(&deliveries));
         Ok(deliveries)
     }

@@ -17,7 +17,11 @@ impl Meeting {
             step(self)
         };
         // What has crossed is kept.
-        let is_unsettled = result.is_err() && self.is_taking_facts() && self.settle(host).is_err();
+        let settled = if result.is_err() && self.is_taking_facts() { self.settle(host) } else { Ok(()) };
+        let is_unsettled = settled.is_err();
+        if [&result, &settled].into_iter().any(is_disk_failure) {
+            self.note_facts_lost_to_disk(host);
+        }
         if let Some(exchange) = self.state.exchange_mut()
             && (is_unsettled || matches!(result, Err(Failure::Store(_))))
         {
@@ -30,6 +34,15 @@ impl Meeting {
         if let Err(failure) = result {
             self.note_cut(host);
             self.fail(&failure);
+        }
+    }
+
+    /// Any fact that has arrived and is not stored may be a removal. So the device waits for the peer to come back.
+    fn note_facts_lost_to_disk(&self, host: &Host) {
+        if let Some(exchange) = self.state.exchange()
+            && (exchange.is_taking_facts() || self.common.waiting.iter().any(Message::carries_facts))
+        {
+            host.ledger.note_holding_back(exchange.peer());
         }
     }
 
@@ -80,4 +93,8 @@ impl Meeting {
         self.common.outgoing.clear();
         self.state.close();
     }
+}
+
+fn is_disk_failure(result: &Result<()>) -> bool {
+    matches!(result, Err(Failure::Store(StoreError::Io(_) | StoreError::Damaged(_))))
 }

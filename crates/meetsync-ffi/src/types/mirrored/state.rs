@@ -37,9 +37,11 @@ enum Staleness {
         subtree: Option<Key>,
     },
     /// The device had no room for a roster or an enrollment that `signer` signed, or for revocations below that key, and
-    /// may still lack it.
+    /// may still lack it. If it is a roster that the disk has lost or declined, `team` and `version` name it.
     FactAwaited {
         signer: Key,
+        team: Option<Scope>,
+        version: Option<u64>,
     },
     /// The disk was full, failed or was damaged, and the device may lack rosters that it cannot name. It answers nothing
     /// about teams until it has finished a meeting with `peer`, which held facts back, or has had room for one period.

@@ -52,7 +52,9 @@ impl Device {
     /// [declared current](Self::declare_current).
     ///
     /// The call also ends [`Staleness::FactsMissed`], as a statement that the device has been given every roster and
-    /// admin that it missed. A device that also refuses because of dropped revocations needs a second call for that.
+    /// admin that it missed. Likewise it gives up each lost roster that has been awaited for a period, and the rosters
+    /// that peers have held back in a full subtree. A device that also refuses because of dropped revocations needs a
+    /// second call for that.
     ///
     /// **If the statement is false**, the device and its peers trust the keys whose revocations it still lacks, and
     /// allow the members whose removals it still lacks.
@@ -61,7 +63,7 @@ impl Device {
         // Those refusals have asked the operator for revocations, and not for rosters.
         let has_ended_waits = self.0.ledger.end_lasting_waits();
         if !self.0.ledger.wal.is_alarm() && !has_ended_waits {
-            self.0.ledger.close_gap();
+            self.0.ledger.end_waits_for_rosters();
         }
         self.0.ledger.wal.clear_alarm()?;
         if self.store().has_unmended_loss() {

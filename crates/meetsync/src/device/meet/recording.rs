@@ -131,6 +131,7 @@ impl Device {
         let Agreement { as_of, lacked_by_witness: lacked, .. } = agreement;
         if let Some(peer) = agreement.witness.last().filter(|_| agreement.has_all_of_witness) {
             self.0.ledger.note_all_received(trust, *peer, *as_of, lacked)?;
+            self.0.ledger.end_held_back(*peer, *as_of, &agreement.spans, &agreement.skipped);
         }
         if agreement.is_exhaustive || !agreement.only_unvouched.is_empty() {
             self.0.ledger.note_full_witness(trust, *as_of, lacked)?;

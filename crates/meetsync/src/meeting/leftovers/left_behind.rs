@@ -136,7 +136,7 @@ impl LeftBehind {
         host.ledger.await_revocations(
             unnamed.into_iter().map(|subtree| (subtree, None)).chain(named),
             Evidence::Passing,
-        )?;
+        );
 
         let (view, mut wanted) = (host.view()?, unplaced?);
         for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {

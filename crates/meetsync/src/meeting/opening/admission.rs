@@ -145,7 +145,7 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     let is_lacked = |fact: &Fact| matches!(trust.view().get(&fact.id()), Ok(None));
     if is_live && chain.iter().any(is_lacked) {
         // A full disk or subtree may decline it.
-        host.deliver(&[chain])?;
+        host.commit(vec![host.ledger.check_in_parallel(&[chain])?], keys.last().copied())?;
     }
     if !news.is_empty() {
         host.deliver(&news)?;

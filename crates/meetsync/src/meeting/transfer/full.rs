@@ -12,7 +12,7 @@ use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::message::Message;
 use crate::meeting::{Host, Result};
-use crate::store::{Subtree, SubtreeSet, in_fair_order};
+use crate::store::{Subtree, SubtreeSet};
 
 #[derive(Default)]
 pub struct FullSubtrees {
@@ -114,9 +114,12 @@ impl FullSubtrees {
 pub fn lacking(host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
     let rosters = host.read()?.lacked_rosters(MAX_NAMED_SUBTREES);
     let lacks = (!rosters.is_empty()).then_some(Message::Lacks(List(rosters)));
-    let all = in_fair_order(host.ledger.without_room(&host.view()?)?.to_vec(), 1, |subtree| (subtree, 1));
-    let no_room =
-        (!all.is_empty()).then(|| Message::NoRoom(all.into_iter().take(MAX_NAMED_SUBTREES).collect()));
+    // With more, the busiest are named by a wider subtree.
+    let mut full = SubtreeSet::default();
+    for subtree in host.ledger.without_room(&host.view()?)?.iter() {
+        full.insert(subtree, MAX_NAMED_SUBTREES);
+    }
+    let no_room = (!full.is_empty()).then(|| Message::NoRoom(full.iter().cloned().collect()));
     Ok(no_room.into_iter().chain(lacks))
 }
 

@@ -2,6 +2,7 @@
 
 mod edits;
 mod first_meeting;
+mod handed_in;
 mod heads;
 mod latest_removals;
 mod lean_devices;

@@ -234,10 +234,11 @@ impl Pipeline {
             break;
         }
         state.is_committing = true;
+        let carrier = state.carrier;
         let deliveries = self.unlocked(state, || match host.view() {
             // After any other failure the commit must be tried, since it keeps the revocations.
             Err(StoreError::Rewritten) => Err(StoreError::Rewritten),
-            _ => host.commit(checked),
+            _ => host.commit(checked, carrier),
         });
         state.is_committing = false;
         match deliveries {

@@ -23,7 +23,7 @@ use crate::fact::{Fact, Key, file};
 use crate::ingest::{Batch, Delivery};
 use crate::meeting::message::{FinalRevocations, Message, UnattachedMessage};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::Generation;
+use crate::store::{Generation, Subtree};
 use jobs::Pace;
 
 #[derive(Default)]
@@ -53,6 +53,8 @@ struct State {
     has_workers: bool,
     /// The meeting's. Nothing is committed in another.
     generation: Option<Generation>,
+    /// The peer whose facts these are.
+    carrier: Option<Key>,
     /// No other meeting's workers had a turn when this one's last looked.
     is_alone: bool,
     running: usize,
@@ -120,6 +122,10 @@ pub struct Committed {
 
 /// The meeting's end of it.
 impl Pipeline {
+    pub(super) fn set_carrier(&self, peer: &Subtree) {
+        self.state.lock().carrier = peer.last().copied();
+    }
+
     /// Queues the groups of some `Facts` messages. None may be empty. If they `await_more`, no worker begins on them
     /// until a later call says otherwise, or the pipeline is settled or stopped.
     pub(super) fn queue_facts(&self, host: &Host, messages: Vec<ByteBuf>, await_more: bool) {

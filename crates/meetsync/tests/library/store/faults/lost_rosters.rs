@@ -1,5 +1,8 @@
 //! No older roster answers in the place of one that the disk has lost or declined.
 
+mod quiet;
+mod told;
+
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Caps, Error, Settings, Staleness, WhenStale};
@@ -76,8 +79,9 @@ fn its_admin_signs_the_next_above_it() {
     assert_eq!((version(&tablet, 1), tablet.device.status().unwrap().partly_stale), (Some(3), None));
 }
 
+/// The declaration gives up only a roster that has had its period.
 #[test]
-fn one_that_nobody_has_is_given_up_a_period_after_catching_up() {
+fn one_that_nobody_has_can_be_given_up_a_period_after_catching_up() {
     let net = Network::new();
     let rosters = versions(&net);
     let tablet = tablet(&net, &rosters);
@@ -86,18 +90,19 @@ fn one_that_nobody_has_is_given_up_a_period_after_catching_up() {
     for expected in [None, Some(1)] {
         net.clock.advance(tablet.settings.stale_after);
         meet_a_witness_with(&tablet, &[]);
+        assert_eq!(version(&tablet, 1), None);
+        tablet.device.declare_handed_in_again().unwrap();
         assert_eq!(version(&tablet, 1), expected);
     }
 }
 
 #[test]
-#[should_panic(expected = "limit A")] // Known issue: bug 371.
 fn a_removal_that_nobody_brings_within_a_period_allows_nobody() {
     let net = Network::new();
     let tablet = after_loss(&net, &versions(&net));
     net.clock.advance(tablet.settings.stale_after);
     meet_a_witness_with(&tablet, &[]);
-    assert_eq!(version(&tablet, 1), None, "limit A");
+    assert_eq!(version(&tablet, 1), None);
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn a_declined_subkey_is_refused_across_restarts_and_no_other_key_is() {
         give(&west, &news);
         west.restart();
         west.meet(&friend);
-        let why = Staleness::FactAwaited { signer: tablet.key() };
+        let why = Staleness::FactAwaited { signer: tablet.key(), team: None, version: None };
         assert!(matches!(west.is_trusted(&new.key()), Err(Error::Stale(given)) if given == why));
         assert_eq!(west.status().unwrap().partly_stale, Some(why));
         assert_eq!(west.allows(&new.key(), &admin.scope), None);

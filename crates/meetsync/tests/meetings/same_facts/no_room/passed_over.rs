@@ -115,7 +115,7 @@ fn more_revocations_than_a_full_subtree_has_room_for_leave_no_yes_and_stop_no_ot
     let [mates, later] = [mate, tablet].map(|sponsor| net.enroll(sponsor, Role::Subkey));
     give(&west, &[raise(&net.coordinators[0], admin), raise(admin, tablet)]);
     let unaware = west.hear(&keys.iter().chain([&mates, &later]).map(Member::enrollment).collect::<Vec<_>>());
-    let why = Staleness::FactAwaited { signer: tablet.key() };
+    let why = Staleness::FactAwaited { signer: tablet.key(), team: None, version: None };
     for key in &keys {
         let is_refused = matches!(west.is_trusted(&key.key()), Err(Error::Stale(given)) if given == why);
         assert!(is_revoked(&west, key) || is_refused, "it trusts a key whose revocation it was sent");

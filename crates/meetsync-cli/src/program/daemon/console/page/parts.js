@@ -59,7 +59,7 @@ export const wholeKey = (key) =>
 
 const WITNESS = "a trusted device that is confirmed";
 
-export function whyStale({ reason, seconds, subtree, branch, witness, key, signer, peer }) {
+export function whyStale({ reason, seconds, subtree, branch, witness, key, signer, peer, team, version }) {
   switch (reason) {
     case "not_caught_up":
       return `It has not caught up yet. Let it finish a meeting with ${WITNESS}, or provision it from a snapshot.`;
@@ -96,10 +96,17 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         " has no room for a fact that could change this answer. Have its sponsor raise its allowance, or revoke the stolen key that filled it. If that key is revoked already, compact this device.",
       ];
     case "fact_awaited":
+      if (typeof team === "string") {
+        return [
+          `It lacks version ${version} of the roster of “${team}”, which `,
+          keyLink(signer),
+          ` signed, and which was lost from its store or declined by its disk. Bring it near a device that has the fact, or have an admin sign a version above ${version}. If nobody can, wait for one period with room, and then run meetsync declare-current --handed-in-again. That allows any member whom the lost roster removed.`,
+        ];
+      }
       return [
         "It had no room for a roster or an enrollment that ",
         keyLink(signer),
-        " signed, or for revocations below that key, or has lost such a roster to damage, and may still lack it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, or have an admin sign that roster anew, and again until its version is above the missing one. If none has it, this ends after one period with room. It does not give up revocations that it has seen: if this stays, rescue that key under a fresh one, or import them all and run meetsync declare-current --handed-in-again.",
+        " signed, or for rosters or revocations below that key, or damage has left only a trace of such a roster. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, and each device that brought rosters while there was no room. Otherwise this ends after one period with room. It does not give up revocations that it has seen: if this stays, rescue that key under a fresh one, or import them all and run meetsync declare-current --handed-in-again.",
       ];
     case "facts_missed":
       if (!peer) return `Its disk has lost or declined facts that it cannot name, and that could change any team. If an import has failed, repeat it. ${HOW_A_GAP_ENDS}`;

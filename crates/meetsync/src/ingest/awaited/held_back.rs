@@ -1,0 +1,123 @@
+//! Remembers the full subtrees in which rosters are missing that the list does not name.
+//!
+//! A peer sends only a sample of its rosters into a full subtree, and the list names only so many. Once the subtree has
+//! room again, any of its teams may still lack a removal. So those teams stay refused until that peer has brought all
+//! that it holds, or there has been room for one period. They were refused anyway while the subtree was full.
+//!
+//! A thief can bring a sample of her own into a full region. So the wait covers only the narrowest subtree that holds both
+//! the peer and the sample's signers, if that is narrower than the full one.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::{Awaited, Class, Kind, Ledger, List, SAMPLE_BYTES, SAMPLE_FACTS, least_time_since};
+use crate::Caps;
+use crate::fact::limits::MAX_FACT_BYTES;
+use crate::fact::{FactId, Key};
+use crate::ingest::gap::Cause;
+use crate::store::Subtree;
+use crate::store::address::{Spans, Tier};
+
+impl Awaited {
+    /// An entry for such a subtree. The entry's id is not that of any fact.
+    fn held_back(full: Subtree, cause: Cause) -> Self {
+        let id = FactId::of(&postcard::to_stdvec(&(cause, &full)).expect("these always have an encoding"));
+        Self { cause, ..Self::new(id, full, Kind::HeldBack) }
+    }
+
+    pub(super) fn is_declined_by_subtree(&self) -> bool {
+        self.class() == Class::Teams && !self.declined_in.0.is_empty()
+    }
+}
+
+/// Whether these are as many as a peer sends into one full subtree in a meeting.
+fn is_whole_sample(count: usize, bytes: usize) -> bool {
+    count >= SAMPLE_FACTS || bytes + MAX_FACT_BYTES > SAMPLE_BYTES
+}
+
+impl List {
+    /// Flags the rosters and admins of each subtree in which there are as many as a peer sends in one meeting.
+    pub(super) fn note_samples(&mut self) {
+        let in_subtrees = self.facts.iter_mut().filter(|fact| fact.is_declined_by_subtree());
+        for facts in in_subtrees.into_group_map_by(|fact| fact.declined_in.0.clone()).into_values() {
+            if is_whole_sample(facts.len(), facts.iter().map(|fact| fact.declined_in.1).sum()) {
+                facts.into_iter().for_each(|fact| fact.is_sample = true);
+            }
+        }
+    }
+
+    /// To be called once the `new` entries, which all have one cause, have been added to those from `before`.
+    /// `peer` is the subtree of the peer that has brought them, if that is known.
+    pub(super) fn note_held_back(
+        &mut self,
+        before: &[Awaited],
+        new: &[Awaited],
+        peer: Option<&Subtree>,
+        caps: &Caps,
+    ) {
+        let mut held_back = Vec::new();
+        if let Some(cause @ Cause::HeldBackBy(_)) = new.first().map(|fact| fact.cause) {
+            let of_peer =
+                new.iter().chain(before).filter(|it| it.cause == cause && it.is_declined_by_subtree());
+            for (full, facts) in of_peer.unique_by(|it| it.id).into_group_map_by(|it| &it.declined_in.0) {
+                let is_whole = is_whole_sample(facts.len(), facts.iter().map(|it| it.declined_in.1).sum());
+                let has_grown = new.iter().any(|it| it.is_declined_by_subtree() && it.declined_in.0 == *full);
+                let (first, all) = (&facts[0].chain, facts.iter().map(|it| &it.chain).chain(peer));
+                let mut inside = (full.len()..=first.len()).rev().map(|depth| first.up_to(depth));
+                let narrowest = inside.find(|subtree| all.clone().all(|it| subtree.holds(it)));
+                held_back.extend((is_whole && has_grown).then(|| (narrowest.unwrap_or(full.clone()), cause)));
+            }
+        }
+        let kept: HashSet<FactId> = self.facts.iter().map(|fact| fact.id).collect();
+        // The gap is open for what a full disk has pushed out.
+        let is_by_flood = new.iter().all(|fact| !fact.declined_in.0.is_empty());
+        for fact in before.iter().chain(new).filter(|it| it.class() == Class::Teams && !kept.contains(&it.id))
+        {
+            let is_named_as_unstored = |it: &Awaited| it.roster() == fact.roster() && it.chain == fact.chain;
+            let mut unstored = self.facts.iter().filter(|it| it.class() == Class::Unstored);
+            if fact.is_declined_by_subtree() || (is_by_flood && !unstored.any(is_named_as_unstored)) {
+                held_back.push((fact.chain.clone(), fact.cause));
+            }
+        }
+        for (full, cause) in held_back.into_iter().sorted().dedup() {
+            let entry = Awaited::held_back(full, cause);
+            self.facts.iter_mut().filter(|old| old.id == entry.id).for_each(|old| old.waited = None);
+            self.add(entry, caps.awaited_facts);
+        }
+    }
+
+    /// Replaces the entries in `subtree` by a single one, which no meeting ends.
+    pub(super) fn widen_held_back(&mut self, subtree: Subtree) {
+        self.facts.retain(|fact| fact.kind != Kind::HeldBack || !subtree.holds(&fact.chain));
+        self.facts.push(Awaited::held_back(subtree, Cause::Unnamed));
+    }
+}
+
+impl Ledger {
+    /// A meeting that began at `as_of` has brought all that `peer` holds outside full subtrees, and has `agreed` on these
+    /// spans. The subtrees of the `skipped` keys were full only at the peer.
+    pub(crate) fn end_held_back(&self, peer: Key, as_of: Duration, agreed: &Spans, skipped: &[Key]) {
+        let is_of_peer =
+            |fact: &Awaited| fact.kind == Kind::HeldBack && fact.cause == Cause::HeldBackBy(peer);
+        if !self.awaited.list.lock().facts.iter().any(is_of_peer) {
+            return;
+        }
+        // While it is full, another meeting may just have declined more.
+        let Ok(full) = self.store().view().and_then(|view| self.without_room(&view)) else { return };
+        let (started, now) = (*self.awaited.started.lock(), self.options.clock.uptime());
+        self.awaited.change(|list| {
+            let passed = least_time_since(list.as_of, started, now);
+            list.facts.retain(|fact| {
+                let is_agreed = |tier: Tier| agreed.gaps(&tier.subtree(&fact.chain)).next().is_none();
+                // A partial peer agrees on only a part, and so does any peer beside a smaller subtree that is full.
+                let was_searched = !fact.chain.iter().any(|key| skipped.contains(key))
+                    && fact.waited.is_some_and(|it| it.saturating_add(passed) >= now.saturating_sub(as_of));
+                !is_of_peer(fact)
+                    || full.iter().any(|full| full.holds(&fact.chain))
+                    || !(was_searched || [Tier::Members, Tier::Rest].into_iter().all(is_agreed))
+            });
+        });
+    }
+}

@@ -1,0 +1,117 @@
+//! After a period, the wait for a lost roster stops the answers about its team, and nothing else.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Caps, Device, Settings, Staleness};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{Network, scope};
+
+use super::{Tablet, after_loss, decline, meet_a_witness_with, version, version_unless_gap, versions};
+
+fn wait_a_period(tablet: &Tablet) {
+    tablet.net.clock.advance(tablet.settings.stale_after);
+    meet_a_witness_with(tablet, &[]);
+}
+
+fn quiet(net: &Network) -> Tablet<'_> {
+    let tablet = after_loss(net, &versions(net));
+    wait_a_period(&tablet);
+    assert_eq!([1, 2].map(|team| version(&tablet, team)), [None, Some(0)]);
+    tablet
+}
+
+#[test]
+fn its_status_names_the_team_and_the_version() {
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let why =
+        Staleness::FactAwaited { signer: admin.key(), team: Some(admin.scope.clone()), version: Some(2) };
+    assert!(why.to_string().contains(&format!("version 2 of the roster of \"{}\"", admin.scope)));
+    assert_eq!(quiet(&net).device.status().unwrap().partly_stale, Some(why));
+}
+
+#[test]
+fn it_attests_and_is_a_witness_again() {
+    let net = Network::new();
+    let tablet = quiet(&net);
+    assert!(tablet.device.ledger().read().unwrap().lacks_nothing_known().unwrap());
+    let keep = Settings { keep: vec![scope("r1")], ..settings() };
+    let join =
+        |at: usize, settings| Device::join(net.platform(), net.teams[1][at].identity(), settings).unwrap();
+    let [phone, new, newer] = [join(1, keep), join(2, settings()), join(3, settings())];
+    for (device, witness) in [(&phone, &tablet.device), (&new, &tablet.device), (&newer, &new)] {
+        (0..2).for_each(|_| _ = meet(device, witness));
+    }
+    assert!(phone.ledger().store().has_all_heads());
+    assert!(newer.roster(&net.teams[2][0].scope).is_ok());
+}
+
+#[test]
+fn it_outlasts_a_restart_a_compaction_a_full_disk_and_a_wipe() {
+    let net = Network::new();
+    let tablet = quiet(&net).restart();
+    tablet.device.compact(&mut |_, _| {}).unwrap();
+    decline(&tablet, &versions(&net)[1..]);
+    tablet.store.restore(Default::default());
+    let tablet = tablet.restart();
+    meet_a_witness_with(&tablet, &versions(&net)[..1]);
+    assert_eq!([1, 2].map(|team| version(&tablet, team)), [None, Some(0)]);
+    assert!(!tablet.device.ledger().read().unwrap().knows_of_missing_rosters().unwrap());
+}
+
+#[test]
+fn it_ends_with_the_roster_or_with_any_version_as_high() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let [same, higher] = [2, 3].map(|version| net.roster(&team[0], version, &team[..4]));
+    for (cure, expected) in [(versions(&net)[1].clone(), 2), (same, 2), (higher, 3)] {
+        let tablet = quiet(&net);
+        tablet.device.add_facts(&[cure]).unwrap();
+        meet_a_witness_with(&tablet, &[]);
+        assert_eq!(
+            (version(&tablet, 1), tablet.device.status().unwrap().partly_stale),
+            (Some(expected), None)
+        );
+    }
+}
+
+/// As after a handover, her key lives on under another sponsor.
+#[test]
+fn it_ends_when_its_signers_chain_is_cut_off() {
+    let net = Network::new();
+    let (sponsor, admin) = (net.enroll(&net.teams[1][0], Role::Admin), &net.teams[1][0]);
+    let deputy = net.enroll(&sponsor, Role::Admin);
+    let history =
+        [versions(&net)[0].clone(), sponsor.enrollment(), deputy.enrollment(), net.roster(&deputy, 2, &[])];
+    let tablet = after_loss(&net, &history);
+    wait_a_period(&tablet);
+    assert_eq!(version(&tablet, 1), None);
+    give(
+        &tablet.device,
+        &[net.enroll_again(admin, &deputy, Role::Admin).enrollment(), net.revoke(admin, &sponsor)],
+    );
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), Some(1));
+}
+
+#[test]
+fn a_thiefs_rosters_push_out_only_her_own_and_her_quiet_ones_open_no_gap() {
+    let net = Network::new();
+    let settings = Settings { caps: Caps { unstored_rosters: 4, ..Caps::default() }, ..settings() };
+    let tablet = Tablet::new(&net, &net.teams[20][4], &versions(&net)[..1], settings);
+    let thief = &net.teams[2][0];
+    let flood = Vec::from_iter((0..6).map(|at| thief.roster(&format!("{}/{at}", thief.scope), 1, &[])));
+    let decline = |rosters: &[Fact]| {
+        tablet.store.leave_free(tablet.settings.disk_reserve_bytes - 1);
+        tablet.device.add_facts(rosters).unwrap();
+        tablet.store.make_room();
+        net.clock.advance(std::time::Duration::from_secs(1));
+        meet_a_witness_with(&tablet, &[]);
+    };
+    for rosters in [&versions(&net)[1..], &flood] {
+        decline(rosters);
+        wait_a_period(&tablet);
+    }
+    decline(&[net.roster(&net.teams[3][0], 1, &[])]);
+    assert_eq!([1, 3, 4].map(|team| version_unless_gap(&tablet, team)), [None, None, Some(0)]);
+}

@@ -1,0 +1,135 @@
+//! A peer sends only a few rosters into a full subtree. Once that has room, none of the others is passed over.
+
+use std::time::Duration;
+
+use meetsync::Device;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{Member, Network};
+
+use super::stage::{Node, TEAM_BYTES, junk, raise};
+
+/// Some admins below that of team 0, each with a team of its own.
+struct Scene<'a> {
+    net: &'a Network,
+    admins: Vec<Member>,
+    history: Vec<Fact>,
+    depot: Node<'a>,
+}
+
+impl<'a> Scene<'a> {
+    fn new(net: &'a Network, admins: usize) -> Self {
+        let top = &net.teams[0][0];
+        let admins = Vec::from_iter((0..admins).map(|at| net.admin(top, &format!("{}/{at}", top.scope))));
+        let first = admins.iter().flat_map(|it| [it.enrollment(), net.roster(it, 1, &net.teams[0][1..2])]);
+        let history = Vec::from_iter(first.chain(junk(net, top, TEAM_BYTES)));
+        Self { net, admins, depot: Node::new(net, 16, &history), history }
+    }
+
+    /// The full depot meets a device that holds a removal by each of these admins.
+    fn decline(&self, carrier: &Member, admins: &[Member]) -> Device {
+        let removals = admins.iter().map(|it| self.net.roster(it, 2, &[]));
+        let carrier = self.net.device(carrier, &Vec::from_iter(self.history.iter().cloned().chain(removals)));
+        self.depot.meet(&carrier);
+        carrier
+    }
+
+    /// It gets room, and meets a witness that has heard of no removal.
+    fn raise(&mut self) {
+        self.history.push(raise(&self.net.coordinators[0], &self.net.teams[0][0]));
+        self.net.clock.advance(Duration::from_secs(1));
+        self.depot.hear(&self.history);
+    }
+
+    /// For how many of the teams that version is in force.
+    fn count(&self, device: &Device, version: u64) -> usize {
+        let is_in_force =
+            |it: &&Member| device.roster(&it.scope).is_ok_and(|it| it.unwrap().version == version);
+        self.admins.iter().filter(is_in_force).count()
+    }
+}
+
+#[test]
+fn its_teams_wait_for_that_peer_here_and_at_the_neighbours() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    let carrier = scene.decline(&net.teams[17][4], &scene.admins);
+    scene.depot.restart();
+    scene.raise();
+    let neighbour = net.device(&net.teams[18][4], &scene.history);
+    scene.depot.meet(&neighbour);
+    assert_eq!([&*scene.depot, &neighbour].map(|it| scene.count(it, 1)), [0, 0]);
+    for device in [&*scene.depot, &neighbour] {
+        assert!(device.roster(&net.teams[1][0].scope).is_ok());
+    }
+    scene.depot.meet(&carrier);
+    assert_eq!(scene.count(&scene.depot, 2), 20);
+}
+
+#[test]
+fn a_peer_that_never_returns_costs_one_period() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    scene.decline(&net.teams[17][4], &scene.admins);
+    scene.raise();
+    net.clock.advance(settings().stale_after);
+    scene.depot.hear(&[]);
+    assert_eq!(scene.count(&scene.depot, 1), 20);
+}
+
+#[test]
+fn a_few_rosters_stop_only_their_own_teams() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    scene.decline(&net.teams[17][4], &scene.admins[17..]);
+    scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 17);
+}
+
+/// No peer brings a whole sample, but together they bring more than the list names.
+#[test]
+fn nor_is_one_passed_over_that_the_list_has_pushed_out() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 70);
+    for (team, admins) in net.teams[1..].iter().zip(scene.admins.chunks(7)) {
+        scene.decline(&team[3], admins);
+    }
+    scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 0);
+}
+
+#[test]
+fn a_thief_who_has_brought_the_sample_stops_only_her_own_teams() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    let thief = net.enroll(&scene.admins[0], Role::Admin);
+    scene.history.push(thief.enrollment());
+    give(&scene.depot, &[thief.enrollment()]);
+    let flood = (0..20).map(|at| thief.roster(&format!("{}/{at}", thief.scope), 1, &[]));
+    scene.depot.meet(&net.device(&thief, &Vec::from_iter(scene.history.iter().cloned().chain(flood))));
+    scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 19);
+    give(&scene.depot, &[net.revoke(&scene.admins[0], &thief)]);
+    assert_eq!(scene.count(&scene.depot, 1), 20);
+}
+
+#[test]
+#[should_panic(expected = "it lacks nothing")] // Known issue: bug 11111.
+fn revocations_that_it_has_held_all_along_stop_no_new_key_after_a_raise() {
+    let net = Network::new();
+    let (team, admin) = (&net.teams[0], &net.teams[0][0]);
+    let past = team[1..6].iter().cycle().take(300).flat_map(|member| {
+        let subkey = net.enroll(member, Role::Subkey);
+        [subkey.enrollment(), net.revoke(member, &subkey)]
+    });
+    let history = Vec::from_iter(past.chain(junk(&net, admin, TEAM_BYTES)));
+    let (depot, new) = (
+        Node::new(&net, 16, &history),
+        Vec::from_iter(team[1..6].iter().map(|it| net.enroll(it, Role::Subkey))),
+    );
+    let carrier =
+        depot.hear(&Vec::from_iter(history.iter().cloned().chain(new.iter().map(Member::enrollment))));
+    give(&carrier, &[raise(&net.coordinators[0], admin)]);
+    (0..3).for_each(|_| _ = depot.meet(&carrier));
+    assert!(new.iter().all(|key| depot.trusts(&key.key()) == Some(true)), "it lacks nothing");
+}
