@@ -17,7 +17,7 @@ pub struct ApiError {
     pub message: String,
     /// With [`ErrorCode::Stale`], why.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stale: Option<Staleness>,
+    pub stale: Option<Box<Staleness>>,
     /// With [`ErrorCode::Refused`], the same code as adding the fact would give.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
@@ -75,7 +75,7 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let code = match &error {
             Error::Stale(why) => {
-                return Self { stale: Some(why.clone()), ..ErrorCode::Stale.because(&error) };
+                return Self { stale: Some(why.clone().into()), ..ErrorCode::Stale.because(&error) };
             }
             Error::Disk(DiskError::Full) => ErrorCode::DiskFull,
             Error::Caller(CallerError::Refused(refusal)) => {

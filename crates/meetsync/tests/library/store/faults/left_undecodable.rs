@@ -192,7 +192,11 @@ fn the_first_answer_after_the_enrollment_has_the_roster() {
         }
         catch_up(&scene.tablet);
         let (device, team) = (&scene.tablet.device, &net.teams[1]);
-        let why = Staleness::FactAwaited { signer: team[0].key(), team: Some(team[0].scope.clone()), version: Some(2) };
+        let why = Staleness::FactAwaited {
+            signer: team[0].key(),
+            team: Some(team[0].scope.clone()),
+            version: Some(2),
+        };
         assert!(
             matches!(device.is_allowed(&team[3].key(), &team[0].scope), Err(Error::Stale(it)) if it == why)
         );
