@@ -1,6 +1,8 @@
 # Bug 10001: a removal below a conflict does not cross a partial device
 
-Status: open (wrong yes). **A removal just below a roster conflict.** A device with `keep` passes on only each admin's latest roster for a team of another scope. If those are in conflict, the version that is in force below them does not cross, even if it removes a member. The receiver goes on allowing that member until it meets a device that keeps the team and holds that version. Have an admin who holds all versions settle the conflict.
+Status: fixed. [Bug 11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) is what remains.
+
+**Cause.** A device with `keep` passed on only each admin's latest roster for a team of another scope. If those were in conflict, the version in force below them did not cross, even if it removed a member.
 
 **Found by** an independent check, in 24 of 191,000 answers. A device got the two rosters of version 9 from a partial peer that also held version 6, and went on answering version 4 on an earlier witness. That answer names its witness, and its age is true. A partial device of release 0.2.0 passed on no roster of another scope at all.
 
@@ -17,6 +19,8 @@ Status: open (wrong yes). **A removal just below a roster conflict.** A device w
 The wrong answers come in a few episodes, so those counts show no clear gain. What the rule left: the next witness that keeps the team often lacks the version too, and a device that already held the conflict does not refuse.
 Its cost was certain. After any ordinary conflict that came by a phone, a whole device stopped answering for that team, although it had just finished a meeting with a whole witness. The checker fails that, and keeping the rule would have taken a new excuse in the judge.
 
-**Not built.** Sending the versions down to the one in force along with conflicting heads would end most of this with no refusal. A partial device holds such a version only if it was a head there once, and no compaction has followed.
+## The fix
 
-**Tests.** `a_conflict_that_comes_as_heads_ends_the_answers_from_below_it` and `a_removal_below_a_conflict_counts_even_if_the_next_witness_lacks_it` are marked. The first passes with the patch.
+[The rosters below a conflict travel like heads](../decisions/below-conflicts.md), in a new optional message. No rule for answers has changed, so honest users get no further refusals. The decision has the cost in bytes and round trips.
+
+**Tests.** `right_roster/below_conflicts.rs` has the orders of arrival, a compaction, a revocation, a flood, and version 1 below two versions 7. `bounded_floods/below_conflicts.rs` has a peer that breaks the rules, and one that lacks the message. The two tests in `lean_devices.rs` that were marked now pass. The first of them had demanded a refusal, and now demands the removal.

@@ -15,7 +15,7 @@ Event = dict[str, Any]
 LOSSES_OF_THE_STORE, LOSSES_OF_BOTH = ("wipe", "old-store"), ("new-disk", "old-folder")
 YES = ("trusted", "allowed")
 OLD_PEER = "a peer of the earlier release held a later roster (bug 9900)"
-BELOW_A_CONFLICT = "it answers from below a conflict, without a version that no partial peer carries (bug 10001)"
+BELOW_A_CONFLICT = "it answers from below a conflict, without a version that its partial peers did not pass on (bug 11600)"
 
 
 class Rules:

@@ -53,7 +53,7 @@ def relayed_removal(net: Regions) -> None:
 
 
 def conflict_then_revoked_signer(net: Regions) -> None:
-    """The phones never get version 2, which is in force below the conflict."""
+    """The phones refuse while version 2 is in force below the conflict."""
     cast = TwoRegions(net)
     cast.remove()
     cast.south.roster([], TEAM)

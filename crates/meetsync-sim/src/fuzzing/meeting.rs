@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::meeting::wire::{
-    Channel, List, Message, NewsMessage, RemovalsMessage, RunMessage, SponsorDigest, StreamMessage,
+    BelowMessage, Channel, List, Message, NewsMessage, RemovalsMessage, RunMessage, SponsorDigest,
+    StreamMessage,
 };
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
@@ -133,6 +134,8 @@ fn rare_messages() -> Vec<Message> {
             [RemovalsMessage::Names, RemovalsMessage::Want]
                 .map(|form| Message::Removals(form(List(vec![[7; 8]])))),
         )
+        .chain([BelowMessage::Names, BelowMessage::Want].map(|form| Message::Below(form(List(vec![[7; 8]])))))
+        .chain([BelowMessage::Sent, BelowMessage::Taken, BelowMessage::TooMany].map(Message::Below))
         .chain([RunMessage::Begin, RunMessage::End, RunMessage::Arrived(2)].map(Message::Run))
         .chain([StreamMessage::Invite(7), StreamMessage::Stop, within].map(Message::Stream))
         .collect()

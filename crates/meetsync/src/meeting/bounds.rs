@@ -10,6 +10,7 @@ use super::limits::{
     MAX_MESSAGE_BYTES, MAX_NAMED_SUBTREES,
 };
 use super::message::Message;
+use super::transfer::below_conflicts::BelowMessage;
 use super::transfer::called_revoked;
 use super::transfer::news::NewsMessage;
 use super::transfer::removals::{self, RemovalsMessage};
@@ -19,6 +20,7 @@ use crate::fact::limits::MAX_CHAIN;
 use crate::freshness::Hearsay;
 use crate::ingest::MAX_NAMED_KEYS;
 use crate::store::Subtree;
+use crate::trust::MAX_BELOW_CONFLICTS;
 
 /// The limits beyond those of decoding, as far as they do not depend on what has been said before.
 pub fn check(message: &Message) -> Result<()> {
@@ -37,6 +39,9 @@ pub fn check(message: &Message) -> Result<()> {
         Message::Stream(StreamMessage::Within(subtrees)) => (can_be(&subtrees.0, MAX_WITHIN), SUBTREES),
         Message::Removals(RemovalsMessage::Names(names) | RemovalsMessage::Want(names)) => {
             (names.0.len() <= removals::NAMES, "it names too many removals")
+        }
+        Message::Below(BelowMessage::Names(names) | BelowMessage::Want(names)) => {
+            (names.0.len() <= MAX_BELOW_CONFLICTS, "it names too many rosters below conflicts")
         }
         Message::Hearsay(hearsay) => {
             (hearsay.keys.len() <= Hearsay::MAX_KEYS, "it repeats the word of too many keys")

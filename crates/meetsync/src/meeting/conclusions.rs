@@ -40,6 +40,9 @@ impl Exchange {
                 obstacle,
                 ", except other scopes' rosters in subtrees that one side cannot list or has no room for",
             ),
+            _ if self.below.are_too_many => {
+                (obstacle, ", except some of other scopes' rosters below conflicts, since those are too many")
+            }
             _ => (obstacle, ""),
         };
         report.reason = obstacle.map(|obstacle| format!("{obstacle}{exception}"));
@@ -62,7 +65,7 @@ impl Conclusions {
     ) {
         let (progress, owes_facts) =
             (exchange.progress(), exchange.owes_late_facts() || exchange.owes_unattached());
-        let owes = owes_facts || exchange.is_surveying() || exchange.heads().are_owed();
+        let owes = owes_facts || exchange.is_surveying() || exchange.owes_rosters_of_other_scopes();
         let has_swapped_unattached = exchange.has_swapped_unattached();
         let may_lack_unattached = exchange.may_lack_unattached();
         let speaks_for_all = exchange.has_every_revocation_of_peer();

@@ -11,6 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::InForce;
+use super::below_conflicts::ListedBelow;
 use super::bulletins::NewestBulletins;
 use super::heads::{AllHeads, ReadAdmins};
 use super::kept::KeptMemos;
@@ -44,6 +45,7 @@ pub struct Memos {
     pub(super) kept: KeptMemos,
     pub(super) heads: Mutex<Arc<ReadAdmins>>,
     pub(super) all_heads: Mutex<Option<Arc<AllHeads>>>,
+    pub(super) below_conflicts: Mutex<Option<ListedBelow>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
     /// The same for the unsettled conflicts.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
@@ -58,6 +60,7 @@ impl Default for Memos {
             kept: KeptMemos::default(),
             heads: Mutex::default(),
             all_heads: Mutex::default(),
+            below_conflicts: Mutex::default(),
             conflict_free: Mutex::default(),
             undisputed: Mutex::default(),
         }

@@ -105,6 +105,11 @@ impl Heads {
         self.is_lean && !self.lean.is_over()
     }
 
+    /// Whether this side has all the heads that a meeting with a partial device will bring.
+    pub fn have_come(&self) -> bool {
+        matches!(&self.lean, Lean::Same(_)) || matches!(&self.lean, Lean::Comparing(it) if it.has_said_done)
+    }
+
     /// What is left so far. Between whole devices nothing is, since the search accounts for the rosters. A peer that
     /// compares no heads has a rule of its own (`freshness/uncompared.rs`).
     pub fn remainder(&self) -> Remainder {

@@ -8,6 +8,7 @@
 //! Facts leave through the `outbox`. They arrive through the `inbox`, which has the `pipeline` check and commit them.
 
 mod attempt;
+pub(super) mod below_conflicts;
 pub(super) mod called_revoked;
 pub(super) mod full;
 pub mod group;

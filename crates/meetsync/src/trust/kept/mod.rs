@@ -63,8 +63,8 @@ impl Trust<'_> {
             || fact.as_enrollment().is_some_and(|it| may_be_via && signs_there(it.key)))
     }
 
-    /// Whether a partial store holds a valid `fact` only because it once was a head. No answer rests on it any more: whatever
-    /// cuts off the higher version cuts it off too.
+    /// Whether a partial store holds a valid `fact` only because it once was a head, or lay below a conflict. No answer rests
+    /// on it any more: whatever cuts off the higher version cuts it off too.
     pub(crate) fn is_former_head(&self, fact: &Fact) -> Result<bool> {
         let Some((keep, roster)) = self.view.keep().zip(fact.as_roster()) else { return Ok(false) };
         Ok(!keep.holds(&roster.team)
@@ -72,7 +72,8 @@ impl Trust<'_> {
             && self
                 .view
                 .head(&self.view.chain_of(fact)?, &roster.team)?
-                .is_some_and(|it| it.version > roster.version))
+                .is_some_and(|it| it.version > roster.version)
+            && !self.may_decide_below_conflict(roster)?)
     }
 
     /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that

@@ -142,8 +142,7 @@ fn phone_with_removal_below_a_conflict(scene: &Scene) {
 }
 
 #[test]
-#[should_panic(expected = "it answers from below the conflict")] // Known issue: bug 10001.
-fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
+fn a_conflict_that_comes_as_heads_brings_the_version_below_it() {
     for is_whole in [true, false] {
         both_ways(|order| {
             let scene = Scene::new();
@@ -156,11 +155,8 @@ fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
             phone_with_removal_below_a_conflict(&scene);
             reconcile(order([&keeper, phone]));
 
-            assert!(keeper.roster(&team[0].scope).is_err(), "it answers from below the conflict");
-            assert!(matches!(
-                why(keeper.is_allowed(&team[3].key(), &team[0].scope)),
-                Staleness::NotAgreed { .. }
-            ));
+            assert_eq!(scene.version(&keeper), Some(2));
+            assert!(!keeper.is_allowed(&team[3].key(), &team[0].scope).unwrap());
             assert!(keeper.is_trusted(&team[3].key()).unwrap());
             meet(&keeper, depot);
             assert_eq!(scene.version(&keeper), Some(2));
@@ -172,7 +168,6 @@ fn a_conflict_that_comes_as_heads_ends_the_answers_from_below_it() {
 }
 
 #[test]
-#[should_panic(expected = "the phone held the removal")] // Known issue: bug 10001.
 fn a_removal_below_a_conflict_counts_even_if_the_next_witness_lacks_it() {
     let scene = Scene::new();
     let Scene { net, depot, phone, .. } = &scene;

@@ -1,5 +1,6 @@
 //! Promise 5: no wrong roster is in force.
 
+mod below_conflicts;
 mod edits;
 mod first_meeting;
 mod handed_in;

@@ -1,5 +1,6 @@
 //! Promise 7: no flood changes an answer, or takes disk, memory or time without bound.
 
+pub mod below_conflicts;
 pub mod conflicts;
 pub mod crowds;
 pub mod cut_off_keys;

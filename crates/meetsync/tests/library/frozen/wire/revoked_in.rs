@@ -96,3 +96,19 @@ fn so_are_the_names_of_removals() {
         assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
+
+#[test]
+fn so_is_what_is_said_of_the_rosters_below_conflicts() {
+    use meetsync::meeting::wire::BelowMessage::{Names, Sent, Taken, TooMany, Want};
+    let list = |form| [&[85, form, 1][..], &[7; 8]].concat();
+    for (message, bytes) in [
+        (Names(List(vec![[7; 8]])), list(0)),
+        (Want(List(vec![[7; 8]])), list(1)),
+        (Sent, vec![85, 2]),
+        (Taken, vec![85, 3]),
+        (TooMany, vec![85, 4]),
+    ] {
+        assert_eq!(Message::Below(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}
