@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A revocation ends a key, but the report was kept for one chain. The answer took the key's other grant, through the deputy.
 
-**Fix.** A report now stops every grant whose chain has a key that the report stands for, under any of that key's sponsors. The reporting peer could revoke that key anyway. Roots are left out: a root may have consented to a sponsor, but no sponsor can revoke it, and a thief could otherwise stop all answers.
+**Fix.** A report now stops every grant whose chain has a key that the report stands for, under any of that key's sponsors. The reporting peer could revoke that key anyway. The first version left roots out, since no sponsor can revoke one. A second reader showed that to be needless: no root can be enrolled.
 
-**Tests.** `a_reported_key_gets_no_yes_through_a_second_sponsor_above_it`, and `a_root_that_has_consented_to_a_thief_cannot_be_reported_by_her` for the exception.
+**Test.** `a_reported_key_gets_no_yes_through_a_second_sponsor_above_it`.
 
 **Cost.** While a report is newer than the agreement, a question looks up the grants of each key on its chain. The refusals that it adds are those that a key with one sponsor already got.

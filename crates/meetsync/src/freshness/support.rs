@@ -73,8 +73,8 @@ impl AnswerContext<'_> {
         if let subtree @ Some(_) = reports.iter().find_map(|called| called.key_on(grant)) {
             return Ok(Err(Staleness::NotAgreed { subtree }));
         }
-        // The report may have come through another of the key's sponsors. No sponsor can revoke a root.
-        for key in grant.subtree().iter().filter(|key| !self.trust.view().roots().contains(key)) {
+        // The report may have come through another of the key's sponsors.
+        for key in grant.subtree().iter() {
             let grants = self.trust.live_grants(key)?;
             if reports.iter().any(|called| called.is_about(key, &grants)) {
                 return Ok(Err(Staleness::NotAgreed { subtree: Some(*key) }));

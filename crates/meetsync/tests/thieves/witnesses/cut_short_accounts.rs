@@ -108,16 +108,6 @@ fn a_reported_key_gets_no_yes_through_a_second_sponsor_above_it() {
 }
 
 #[test]
-fn a_root_that_has_consented_to_a_thief_cannot_be_reported_by_her() {
-    let net = Network::new();
-    let thief = &net.teams[4][0];
-    let gate = gate_with(&net, &[net.enroll_again(thief, &net.root, Role::Device).enrollment()]);
-    tell(thief, &gate, vec![vec![digest(&[thief], false)]]);
-    assert_no_yes(&gate, &net.teams[4][1]);
-    assert!(net.teams[..4].iter().flatten().all(|member| says_yes(&gate, member)));
-}
-
-#[test]
 fn a_thiefs_flood_stops_no_answer_below_a_carrier_whose_many_revocations_the_gate_holds() {
     let net = Network::new();
     let [admin, thief] = [0, 4].map(|team| &net.teams[team][0]);
