@@ -5,10 +5,12 @@ use meetsync::fact::{Basis, Key, Scope};
 use meetsync::{Device, Error, InForce, RosterToEdit, Staleness};
 use serde::{Deserialize, Serialize};
 
-use crate::{Conflict, DeviceExt, KeySummary};
+use crate::{Conflict, DeviceExt, Inspector, KeySummary, MAX_LIST_ENTRIES};
 
 const TEAMS_LISTED: usize = 24;
 const SETTLED_CONFLICTS: usize = 4;
+/// A key that nobody can have.
+const NOBODY: Key = Key([0; 32]);
 
 /// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,11 +144,14 @@ fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Err
         return Ok(None);
     }
     let inspector = device.inspect()?;
-    let Some(roster) = inspector.apparent_roster(team)? else { return Ok(None) };
+    let members = match inspector.apparent_roster(team)? {
+        Some(roster) => roster.members,
+        None => keys_without_roster(device, &inspector, team)?,
+    };
     let above = inspector.placement(&device.key())?.map(|own| own.sponsors).unwrap_or_default();
     // One key stands for all that are off the roster.
-    let outsider = above.into_iter().chain([device.key()]).find(|key| !roster.lists(key));
-    for key in roster.members.iter().chain(&outsider) {
+    let outsider = above.into_iter().chain([device.key()]).find(|key| !members.contains(key));
+    for key in members.iter().chain(&outsider) {
         match device.verdict(key, Some(team)) {
             Err(Error::Stale(why)) => return Ok(Some(why)),
             answer => _ = answer?,
@@ -155,12 +160,22 @@ fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Err
     Ok(None)
 }
 
+/// The keys that people will ask about where no roster is in force, as after the fall of a team's only admin.
+fn keys_without_roster(device: &Device, inspector: &Inspector, team: &Scope) -> Result<Vec<Key>, Error> {
+    let keep = device.keep();
+    if !keep.is_empty() && !keep.iter().any(|kept| kept.holds(team)) {
+        // Enrollments that are cut off do not travel, so the members may be unknown here.
+        return Ok(vec![NOBODY]);
+    }
+    Ok(inspector.members(team, |one| one.scope == *team, MAX_LIST_ENTRIES)?.keys)
+}
+
 fn agreed_on_everything(device: &Device) -> Result<Option<Agreed>, Error> {
     if device.status()?.partly_stale.is_some() {
         return Ok(None);
     }
-    // The no for a key that nobody can have rests on the last complete meeting.
-    match device.verdict(&Key([0; 32]), None) {
+    // The no for an unknown key rests on the last complete meeting.
+    match device.verdict(&NOBODY, None) {
         Err(Error::Stale(_)) => Ok(None),
         answer => Ok(Some(Agreed::from(&answer?))),
     }

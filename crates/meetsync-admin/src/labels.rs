@@ -79,20 +79,35 @@ pub fn appearance(text: &str) -> String {
 pub struct LabelSearch {
     bare: String,
     appearance: String,
+    words: Vec<String>,
 }
 
 impl LabelSearch {
     /// A text with no letter or digit finds nothing.
     pub fn new(text: &str) -> Self {
-        Self { bare: bare(text), appearance: appearance(text) }
+        Self { bare: bare(text), appearance: appearance(text), words: words(text) }
     }
 
-    /// Case, accents, spaces and punctuation do not count.
+    /// Case, accents, spaces and punctuation do not count. Words in another order are found if each begins a word of
+    /// the label.
     pub fn finds(&self, label: &Label) -> bool {
         !self.bare.is_empty()
             && (bare(label.as_str()).contains(&self.bare)
-                || appearance(label.as_str()).contains(&self.appearance))
+                || appearance(label.as_str()).contains(&self.appearance)
+                || self.finds_each_word(label))
     }
+
+    fn finds_each_word(&self, label: &Label) -> bool {
+        self.words.len() > 1 && {
+            let held = words(label.as_str());
+            self.words.iter().all(|typed| held.iter().any(|word| word.starts_with(typed)))
+        }
+    }
+}
+
+fn words(text: &str) -> Vec<String> {
+    let parts = text.split(|c: char| c.is_whitespace() || c.is_ascii_punctuation());
+    parts.map(bare).filter(|word| !word.is_empty()).collect()
 }
 
 /// Without case, accents, spaces, punctuation or invisible characters.

@@ -96,6 +96,9 @@ pub struct TeamActivity {
     pub enrolled: u32,
     /// Whether neither date is recent. The team may only have had nothing to sign.
     pub silent: bool,
+    /// Whether it has had an admin, and each of them is revoked or cut off.
+    #[serde(default)]
+    pub admin_cut_off: bool,
 }
 
 /// What the trusted keys of a subtree have lately signed. For a root or a region's admin, its teams are left out.
@@ -202,6 +205,7 @@ fn regions(
     let live_tops = trusted.iter().map(|member| tally.top_of(member).1);
     let live_teams: HashSet<_> = trusted.iter().filter(|one| one.is_in_team).map(|one| &one.scope).collect();
     let led: HashSet<_> = live_tops.filter(|top| top.leads_teams).map(|top| top.region()).collect();
+    let with_admin: HashSet<_> = trusted.iter().filter(|one| one.is_admin).map(|one| &one.scope).collect();
     let mut cut_off = BTreeSet::new();
     for member in fallen {
         let (_, top) = tally.top_of(member);
@@ -211,6 +215,9 @@ fn regions(
         }
         let (region, teams) = regions.entry(top.region()).or_default();
         region.coordinator_cut_off |= top.leads_teams && !led.contains(top.region());
+        if let Some(team) = teams.get_mut(&member.scope) {
+            team.admin_cut_off |= member.is_admin && !with_admin.contains(&member.scope);
+        }
         let is_lost =
             member.is_in_team && is_kept(trust, &member.scope) && !live_teams.contains(&member.scope);
         if is_lost && cut_off.insert(&member.scope) {

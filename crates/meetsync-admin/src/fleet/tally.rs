@@ -19,6 +19,7 @@ pub struct Member {
     /// How many keys are above it.
     pub depth: u8,
     pub signs_bulletins: bool,
+    pub is_admin: bool,
     pub last_signed: Option<Date>,
     pub recent_facts: u32,
     pub recent_bytes: u64,
@@ -179,6 +180,7 @@ impl Tally {
             is_in_team: !leads_teams && *scope != Scope::ALL,
             depth,
             signs_bulletins,
+            is_admin: role == Role::Admin,
             last_signed: None,
             recent_facts: 0,
             recent_bytes: 0,

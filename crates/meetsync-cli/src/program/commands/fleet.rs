@@ -29,6 +29,7 @@ pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) 
     }
     parts.push(regions(fleet, &names));
     parts.extend(cut_off(fleet, lists_all_teams));
+    parts.extend(without_admin(fleet, lists_all_teams));
     parts.extend([teams(fleet, lists_all_teams), growing(fleet, &names)]);
     context.output.result(&held, &parts.join("\n\n"))?;
     listing::tell_of_gap(context, held.gap);
@@ -63,10 +64,20 @@ fn regions(fleet: &Fleet, names: &KeyNames) -> String {
 
 fn cut_off(fleet: &Fleet, lists_all: bool) -> Option<String> {
     let all = fleet.regions.iter().flat_map(|region| &region.cut_off).collect_vec();
-    let listed = if lists_all { &all[..] } else { &all[..all.len().min(TEAMS_LISTED)] };
+    team_names("CUT OFF, with no trusted key left", &all, lists_all)
+}
+
+fn without_admin(fleet: &Fleet, lists_all: bool) -> Option<String> {
+    let teams = fleet.regions.iter().flat_map(|region| &region.teams);
+    let all = teams.filter(|it| it.admin_cut_off).map(|it| &it.team).collect_vec();
+    team_names("NO ADMIN, since each is revoked or cut off", &all, lists_all)
+}
+
+fn team_names(heading: &str, all: &[&meetsync::fact::Scope], lists_all: bool) -> Option<String> {
+    let listed = if lists_all { all } else { &all[..all.len().min(TEAMS_LISTED)] };
     let more = if listed.len() < all.len() { "\n`meetsync fleet --teams` lists all." } else { "" };
     let (teams, listed) = (count(all.len() as u64, "team"), listed.iter().join("\n  "));
-    (!all.is_empty()).then(|| format!("CUT OFF, with no trusted key left: {teams}.\n  {listed}{more}"))
+    (!all.is_empty()).then(|| format!("{heading}: {teams}.\n  {listed}{more}"))
 }
 
 fn teams(fleet: &Fleet, lists_all: bool) -> String {

@@ -98,7 +98,7 @@ fn status_text(
             )
         }
         (None, Some(why)) if device.answers_own_team => {
-            format!("about its own team, but not everything: {why}")
+            format!("about itself and its team's roster, but not everything: {why}")
         }
         (None, Some(why)) => {
             format!("not about its own team, or not all its teams, and maybe little else: {why}")

@@ -25,7 +25,7 @@ pub fn coverage(names: &KeyNames, Coverage { all_teams, teams, more_teams }: &Co
         (Some(agreed), None) => format!("{}: yes, {}", team.team, age(agreed)),
         (Some(_), Some(meetsync::Staleness::NotKept)) => {
             format!(
-                "{}: not about every key, since its roster may list one whose scope is not kept",
+                "{}: not about every key, since a member may be cut off, or of a scope that is not kept",
                 team.team
             )
         }

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::endpoint::Endpoint;
-use super::{local_addresses, restart, tickets};
+use super::{local_addresses, restart, teams_of, tickets};
 use crate::args::Join;
 use crate::daemon::Node;
 use crate::daemon::routes::plumbing::{Json, Reply, blocking, respond};
@@ -35,6 +35,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/console/run", post(run))
         .route("/console/scan", post(tickets::scan))
         .route("/console/settings", get(settings))
+        .route("/console/teams-of", post(teams_of::teams_of))
         .layer(DefaultBodyLimit::max(api::MAX_BODY_BYTES))
         .with_state(node)
 }

@@ -177,6 +177,12 @@ impl Endpoint {
     ) -> Reply {
         let (method, path, headers) = (request.method(), request.uri().path(), request.headers());
         self.terms.lock().gate.check_origin(headers)?;
+        // After a sleep, the port stays open until its timer next looks at the clock.
+        if SystemClock.uptime() >= self.terms.lock().closing {
+            return Err(ErrorCode::Forbidden
+                .because("this link has expired; make a new one on the device")
+                .into());
+        }
         if let Some(file) = files::get(path).filter(|_| method == Method::GET) {
             return Ok(file);
         }

@@ -9,6 +9,7 @@ mod files;
 mod gate;
 mod phone;
 mod restart;
+mod teams_of;
 mod tickets;
 
 use std::io;

@@ -41,9 +41,9 @@ const OUTCOMES = {
 };
 
 export async function deviceView(_, status) {
-  const [past, activity, peers] = await Promise.all([get("meetings"), get("activity"), get("peers")]);
+  const [past, activity, peers, coverage] = await Promise.all(["meetings", "activity", "peers", "coverage"].map((path) => get(path)));
   return [
-    freshness(status, await get("/console/settings")),
+    freshness(status, await get("/console/settings"), coverage),
     await untrusted(status),
     troubles(status),
     el(
@@ -60,16 +60,16 @@ export async function deviceView(_, status) {
   ];
 }
 
-function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }, { demands_news }) {
+function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }, { demands_news }, coverage) {
   const butNews = demands_news && " It refuses about any key that no recent bulletin clears.";
   if (partly_stale?.reason === "not_kept" && answers_own_team) {
     return headline("good", "Fresh", `It answers for another ${duration(fresh_for_seconds)}. `, whyStale(partly_stale), butNews);
   }
   if (partly_stale) {
     const what = answers_own_team
-      ? "This device answers about its own team, but refuses some other questions. "
+      ? "This device refuses some questions. "
       : "This device refuses some questions, maybe also about its own team. ";
-    return headline("warn", "Partly stale", what, whyStale(partly_stale));
+    return headline("warn", "Partly stale", what, whyRefused(partly_stale, coverage));
   }
   if (!stale) {
     const left = duration(fresh_for_seconds);
@@ -82,6 +82,18 @@ function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds },
   }
   const what = "This device may have missed a revocation, so it will not say who is trusted. ";
   return headline("warn", "Stale", what, whyStale(stale));
+}
+
+// The status has room for one reason, and questions about a team may be refused for another, with another cure.
+export function whyRefused(partly_stale, { teams }) {
+  const refused = teams.map(({ team, stale, member_stale }) => ({ team, why: stale ?? member_stale }));
+  const first = refused.find(({ why }) => why && why.reason !== "not_kept");
+  const isOther = partly_stale && partly_stale.reason !== first?.why.reason;
+  return [
+    first && ["It cannot answer for every member of ", teamLink(first.team), " yet. ", whyStale(first.why)],
+    first && isOther && [el("br"), el("br"), "Other questions are refused too. "],
+    isOther && whyStale(partly_stale),
+  ];
 }
 
 export function troubles({ caught_up, confirmed, has_members_secret, disk_full, mended, problems }) {

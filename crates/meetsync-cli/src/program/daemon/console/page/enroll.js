@@ -225,9 +225,9 @@ async function checkTeam(team, rescue, newTeam) {
 async function earlierKeys(key, earlier) {
   if (!earlier) return banner("warn", "Its earlier keys could not be read", "It may have one that is not revoked.");
   const { to_end } = earlier;
-  const known = await summaries(earlier.left).catch(() => []);
+  const known = await summaries([...to_end, ...earlier.left]).catch(() => []);
   const cutOff = known.filter(({ standing }) => standing === "cut_off").map(({ key }) => key);
-  const left = earlier.left.filter((key) => !cutOff.includes(key));
+  const [givenUp, left] = [to_end, earlier.left].map((keys) => keys.filter((key) => !cutOff.includes(key)));
   const work = async () => {
     const now = await post("earlier-keys", { key, keys: to_end });
     step("Its earlier keys are revoked", async () => [keyList(to_end), await earlierKeys(key, now), actions(cancel("Done"))]);
@@ -243,9 +243,9 @@ async function earlierKeys(key, earlier) {
       el("p", "Each is an admin's, or this device is not above it. If it is still trusted, the admins above it are told."),
       keyList(left),
     ],
+    givenUp.length > 0 && [el("h3", "It has given up these keys, which are not revoked"), keyList(givenUp)],
     to_end.length > 0 && [
-      el("h3", "It has given up these keys, which are not revoked"),
-      keyList(to_end),
+      !givenUp.length && el("p", "A handover could bring a cut-off key back. Revoking it rules that out."),
       button("bad", "Revoke them…", () =>
         step("Revoke its earlier keys for good?", () => [
           keyList(to_end),

@@ -59,8 +59,9 @@ function allRegions(fleet, keep) {
   const regions = fleet.regions.filter(({ region }) => region);
   const roots = fleet.regions.find(({ region }) => !region)?.signers ?? [];
   const teams = regions.flatMap(({ teams }) => teams);
-  const silent = byLastSigned(teams.filter(({ silent }) => silent));
+  const silent = byLastSigned(teams.filter(isSilent));
   const cutOff = regions.flatMap(({ cut_off }) => cut_off);
+  const withoutAdmin = teams.filter(({ admin_cut_off }) => admin_cut_off);
   const isOverdue = ({ coordinator_cut_off, signers: [first] }) => coordinator_cut_off || (first && isOld(fleet, first));
   const andMore = (all) =>
     all.length > TEAMS_LISTED && el("p.quiet", `And ${number(all.length - TEAMS_LISTED)} more. Each region’s page lists its own.`);
@@ -93,12 +94,19 @@ function allRegions(fleet, keep) {
             rows(cutOff.slice(0, TEAMS_LISTED).map(cutOffRow)),
             andMore(cutOff),
           ),
+        withoutAdmin.length > 0 &&
+          card(
+            "Teams that have no admin",
+            el("p.quiet", "Each admin of such a team is revoked or cut off. Its coordinator can enroll another."),
+            rows(withoutAdmin.slice(0, TEAMS_LISTED).map((team) => teamRow(fleet, team))),
+            andMore(withoutAdmin),
+          ),
         card(
           `Signed nothing in the last ${period(fleet)}`,
           silent.length > 0 && el("p.quiet", "Such a team may be out of reach, or may have had nothing to sign."),
           rows(
             silent.slice(0, TEAMS_LISTED).map((team) => teamRow(fleet, team)),
-            "No trusted team has gone that long without signing.",
+            `No ${withoutAdmin.length ? "other " : ""}trusted team has gone that long without signing.`,
           ),
           andMore(silent),
         ),
@@ -138,7 +146,7 @@ function oneRegion(fleet, { signers, teams, cut_off, coordinator_cut_off, has_mo
 function regionTile(fleet, { region, signers, teams, cut_off, coordinator_cut_off, has_more, isKept, isWhole }) {
   const link = el("a", { href: `#/fleet/${region}` }, region);
   if (!isKept) return el("li", el("div.title", link), badge("plain", "Not kept here"));
-  const silent = teams.filter(({ silent }) => silent).length;
+  const silent = teams.filter(isSilent).length;
   const size = el(
     "small",
     has_more && "Over ",
@@ -160,11 +168,13 @@ const states = (fleet) => ({
   recent: `In the last ${period(fleet)}`,
   unheard: "New, nothing yet",
   silent: "Signed nothing",
+  no_admin: "No admin",
   cut_off: "Cut off",
 });
 
-function stateOf({ now, since }, { isCutOff, silent, last_signed }) {
+function stateOf({ now, since }, { isCutOff, admin_cut_off, silent, last_signed }) {
   if (isCutOff) return "cut_off";
+  if (admin_cut_off) return "no_admin";
   if (silent) return "silent";
   if (last_signed === null || last_signed < since) return "unheard";
   return now - last_signed < DAY ? "today" : "recent";
@@ -187,11 +197,11 @@ function squares(fleet, trusted, cutOff) {
   );
 }
 
-const teamRow = ({ now }, { team, last_signed, enrolled, silent }) =>
+const teamRow = ({ now }, { team, last_signed, enrolled, silent, admin_cut_off }) =>
   row(
     teamLink(team),
-    last_signed === null ? `No fact of it is here. Enrolled ${date(enrolled)}` : `Last signed ${age(now - last_signed)}`,
-    silent && badge("warn", "Signed nothing"),
+    last_signed === null ? `No fact by its trusted keys is here. Enrolled ${date(enrolled)}` : `Last signed ${age(now - last_signed)}`,
+    admin_cut_off ? badge("bad", "No admin") : silent && badge("warn", "Signed nothing"),
   );
 
 const cutOffRow = (team) => row(teamLink(team), undefined, badge("bad", "Cut off"));
@@ -225,6 +235,9 @@ function growthRow({ key, facts, bytes: size, busiest, busiest_bytes }, most) {
     ),
   );
 }
+
+// What a fallen admin has signed is left out, so its team may only seem to have signed nothing.
+const isSilent = ({ silent, admin_cut_off }) => silent && !admin_cut_off;
 
 const isOld = ({ now }, { bulletin }) => !bulletin || now - bulletin.date > OLD_BULLETIN;
 

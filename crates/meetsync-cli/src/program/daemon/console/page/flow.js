@@ -46,12 +46,13 @@ export const checkbox = (text, options = {}) =>
 
 // The last part of a step that signs. Its button wakes once every one of `statements` is ticked. If the device is
 // stale, it says so and offers to call `work` again, with `even_if_stale`. If the answer is lost, `ifLost` looks the result
-// up, and is true if it has moved on.
+// up, and is true if it has moved on. It does so after later failures too, since the lost try may have gone through since.
 export function confirmation({ statements = [], tone = "link", verb, work, ifLost }) {
   const ticks = present(statements).map((text) => checkbox(text, { onchange: wake }));
   const [outcome, go] = [el("div.outcome"), button(`${tone}.solid`, verb, sign)];
   let evenIfStale = false;
   let isBusy = false;
+  let wasLost = false;
   function wake() {
     go.ariaBusy = isBusy;
     go.disabled = isBusy || ticks.some((tick) => !tick.control.checked);
@@ -72,7 +73,8 @@ export function confirmation({ statements = [], tone = "link", verb, work, ifLos
       await work({ even_if_stale: evenIfStale });
     } catch (error) {
       const [isStale, isLost] = [error.code === "stale", error.code === "gone"];
-      if (isLost && (await ifLost?.().catch(() => false))) return;
+      wasLost ||= isLost;
+      if (wasLost && (await ifLost?.().catch(() => false))) return;
       const title = isLost ? "No answer came, so it may or may not have gone through" : "That did not go through";
       if (isStale) [evenIfStale, go.textContent] = [true, `${verb} anyway`];
       outcome.replaceChildren(

@@ -15,14 +15,21 @@ const STATES = {
 // A change of `key` is always named. A history that cannot be read must not stand between an admin and a revocation.
 export async function historyCard(team, key) {
   const title = `History of ${team}`;
-  const history = await get("roster-history", { team, limit: MAX_VERSIONS }).catch(() => undefined);
+  const [history, view] = await Promise.all([get("roster-history", { team, limit: MAX_VERSIONS }), get("team", { team })]).catch(() => []);
   if (!history) return card(title, el("p.quiet", "It could not be read."));
   if (!history.rosters.length) return undefined;
-  const entry = ({ version, state, signer, date: claimed, added, removed }) =>
+  // The history goes by the rosters that are held, also where the device refuses to say which is in force.
+  const states = view.stale ? { ...STATES, in_force: ["plain", "Last known here"] } : STATES;
+  const entry = ({ version, state, signer, date: claimed, added, removed, listed }) =>
     row(
-      [el("strong", `Version ${version}`), change("Added", added, key), change("Removed", removed, key)],
+      [
+        el("strong", `Version ${version}`),
+        change("Added", added, key),
+        change("Removed", removed, key),
+        listed && [change("Lists", listed, key), el("div.quiet", "What it changed is not known: the version below is not held here.")],
+      ],
       ["By ", keyLink(signer), `, who dated it ${date(claimed)}`],
-      STATES[state] && badge(...STATES[state]),
+      states[state] && badge(...states[state]),
     );
   return card(
     title,

@@ -1,9 +1,9 @@
 // The first page: this device's team, and what its admin does on a bad day.
 
 import { get } from "./api.js";
-import { troubles } from "./device.js";
+import { troubles, whyRefused } from "./device.js";
 import { addDevice } from "./enroll.js";
-import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink, whyStale } from "./parts.js";
+import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink } from "./parts.js";
 import { reachCards } from "./reach.js";
 import { replacedKeys } from "./replaced.js";
 import { untrusted } from "./rescue.js";
@@ -29,7 +29,7 @@ export async function home(_, status) {
       button("link", "Scan a code", scanAnything),
       isAdmin(own) && button("link", "Add or rescue a device", addDevice),
     ),
-    isTrusted && (isTeam ? knowledge(team) : refusals(status)),
+    isTrusted && (isTeam ? knowledge(team) : refusals(status, coverage)),
     troubles(status),
     ...(isTrusted ? await replacedKeys(status) : []),
     status.conflicts
@@ -52,9 +52,9 @@ export async function home(_, status) {
   ];
 }
 
-function refusals({ stale, partly_stale }) {
+function refusals({ stale, partly_stale }, coverage) {
   if (stale || !partly_stale || partly_stale.reason === "not_kept") return staleNote({ stale });
-  return banner("warn", "This device refuses some questions", whyStale(partly_stale));
+  return banner("warn", "This device refuses some questions", whyRefused(partly_stale, coverage));
 }
 
 function conflict({ team, documents }, own) {

@@ -1,38 +1,48 @@
 // One key: the verdict, and its chains drawn from a root down.
 
 import { allowanceRow } from "./allowance.js";
-import { get } from "./api.js";
+import { get, post } from "./api.js";
+import { actions, cancel, step } from "./flow.js";
 import { historyCard } from "./history.js";
 import {
   STANDINGS,
+  badge,
   banner,
   button,
   card,
   columns,
+  count,
   date,
   el,
+  gapNote,
   keyLink,
   keyLinks,
   moment,
+  present,
+  row,
   rows,
   short,
   standingBadge,
   teamLink,
   who,
   wholeKey,
+  whyStale,
 } from "./parts.js";
 import { reachCard, showBundle } from "./reach.js";
 import { askToRevoke } from "./revoke.js";
+
+// A stolen admin can list a key in any number of teams.
+const TEAMS_SHOWN = 8;
 
 export async function keyView(key, status) {
   const { standing, summary, chains, stale, unrevoked_as_of } = await get("explain", { key });
   const own = chains[0]?.links.at(-1);
   const warning = status.allowances.find((warning) => warning.key === key);
   const { revocations } = await get("reach", { key });
-  const access = standing === "trusted" && (await accessTo(own?.scope, key));
+  const access = standing === "trusted" && (await accessOf(key, chains));
   const about = el(
     "section.card",
-    el("div.title", el("h1", who(key)), standingBadge(standing)),
+    el("div.title", el("h1", who(key)), standing === "trusted" && stale ? badge("warn", "Cannot tell") : standingBadge(standing)),
     access,
     key === status.key && el("strong", "This is the device that you are using."),
     wholeKey(key),
@@ -51,15 +61,44 @@ export async function keyView(key, status) {
   );
 }
 
-// A key that is taken off a roster stays trusted.
-async function accessTo(scope, key) {
-  const { team, stale } = scope ? await get("explain", { key, team: scope }) : {};
-  if (!team?.roster) return el("p.quiet", "Being trusted lets it act for no team. Only a team's roster does that.");
-  const doubt = stale && " This may be out of date.";
-  return team.allowed
-    ? el("p", "It may act for ", teamLink(scope), ".", doubt)
-    : banner("warn", `It may not act for ${scope}`, "The roster in force does not let it in.", doubt);
+// A key that is taken off a roster stays trusted, and a roster may list a key of any scope.
+async function accessOf(key, chains) {
+  const live = chains.filter(({ live }) => live).map(({ links }) => links);
+  // A subkey acts through its sponsor.
+  const members = [...new Set(live.map((links) => links.at(links.at(-1).role === "subkey" ? -2 : -1).key))];
+  const teamsOf = (ever) => post("/console/teams-of", { keys: members, ever });
+  // A list that cannot be read must not stand between an admin and a revocation.
+  const listed = await teamsOf(false).catch(() => ({ teams: [], complete: false }));
+  const teams = [...new Set([chains[0].links.at(-1).scope, ...listed.teams])].filter(Boolean);
+  const answers = present(await Promise.all(teams.slice(0, TEAMS_SHOWN).map((team) => answerAbout(key, team))));
+  return [
+    answers.length ? answers : el("p.quiet", "No roster in force here lists it, and only a roster lets a key act for a team."),
+    teams.length > TEAMS_SHOWN && el("p.quiet", `It is on the rosters of ${count(teams.length - TEAMS_SHOWN, "more team")}.`),
+    !listed.complete && el("p.quiet", "Not every team's roster could be read."),
+    button("link", "Teams that have listed it…", () => showTeams(() => teamsOf(true), listed.teams)),
+  ];
 }
+
+// Nothing, if the device says that the team has no roster, as of a region.
+async function answerAbout(key, name) {
+  const { team, stale } = await get("explain", { key, team: name });
+  if (stale) return banner("warn", `This device cannot tell whether it may act for ${name}`, whyStale(stale));
+  if (team.allowed) return el("p", "It may act for ", teamLink(name), ".");
+  return team.roster && banner("warn", `It may not act for ${name}`, "The roster in force does not let it in.");
+}
+
+// This reads every roster that the device holds, which is too much for each refresh.
+const showTeams = (find, listedNow) =>
+  step("Teams that have listed it", async () => {
+    const found = await find();
+    const toRow = (team) => row(teamLink(team), undefined, !listedNow.includes(team) && badge("warn", "No longer listed"));
+    return [
+      rows(found.teams.map(toRow), "No roster that counts here has listed it."),
+      !found.complete && el("p.quiet", "Not every team's roster could be read."),
+      gapNote(found, "teams"),
+      actions(cancel("Close")),
+    ];
+  });
 
 function clearance(cleared) {
   if (!cleared) return "No bulletin here says as of when it was unrevoked.";

@@ -32,7 +32,11 @@ const [main, input, dialog, freshness] = ["main", "input", "dialog", "#freshness
 
 function route() {
   const [, name, argument] = location.hash.match(/^#\/(\w+)\/(.*)$/) ?? [];
-  return Object.hasOwn(VIEWS, name) ? [VIEWS[name], decodeURIComponent(argument)] : [home];
+  try {
+    return Object.hasOwn(VIEWS, name) ? [VIEWS[name], decodeURIComponent(argument)] : [home];
+  } catch {
+    return [() => headline("plain", "No such page", "The address has a “%” that is out of place.")];
+  }
 }
 
 let latest;

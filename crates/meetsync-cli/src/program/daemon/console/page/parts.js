@@ -127,7 +127,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return [
         "No recent meeting has settled ",
         subtree ? ["the subtree of ", keyLink(subtree)] : "all that this rests on",
-        ". Keep it near a trusted device for longer, and look for an allowance warning under “This device”.",
+        `. Let it finish a meeting with ${WITNESS} and keeps that scope, and look for an allowance warning under “This device”.`,
       ];
   }
 }

@@ -72,7 +72,9 @@ const earlierKeysWarning = () =>
 
 // A device that has just moved is still known by its old key.
 async function laterKeys(key) {
-  const { keys, is_complete, lacks_only_cut_off } = await get("later-keys", { key }).catch(() => ({ keys: [] }));
+  const { keys, is_complete, lacks_only_cut_off, error } = await get("later-keys", { key }).catch((error) => ({ keys: [], error }));
+  // A device can move to any scope, so one that keeps only some can never rule that out.
+  const isPartial = !error && (await get("status").catch(() => undefined))?.keep.length > 0;
   return [
     keys.length > 0 && [
       banner(
@@ -83,11 +85,13 @@ async function laterKeys(key) {
       keyList(keys),
     ],
     !(is_complete || lacks_only_cut_off) &&
-      banner(
-        "warn",
-        "This device does not hold all facts, or could not read them",
-        "It may have a new key that is not named here. Ask the whole device with the oldest store.",
-      ),
+      (isPartial
+        ? el("p.quiet", "If it has joined again elsewhere, only a whole device can name its new key.")
+        : banner(
+            "warn",
+            "This device does not hold all facts, or could not read them",
+            "It may have a new key that is not named here. Ask the whole device with the oldest store.",
+          )),
   ];
 }
 

@@ -75,7 +75,7 @@ export const askToRevoke = (key) =>
       get("revocation-plan", { key }).catch((error) => ({ error })),
     ]);
     if (plan.error) return [about, await cannotRevoke(key, plan.error), actions(cancel("Close"))];
-    return [about, plan.cosignatures_needed > 0 ? offerPetition(plan) : await confirmRevocation(plan, [])];
+    return [about, plan.cosignatures_needed > 0 ? await offerPetition(plan) : await confirmRevocation(plan, [])];
   });
 
 export async function confirmRevocation(plan, cosignatures) {

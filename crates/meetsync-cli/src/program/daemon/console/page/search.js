@@ -40,7 +40,7 @@ export async function search(text, status) {
   const [keyRows, teamRows] = [keys.map((key) => keyRow(key)), teams.map((team) => row(teamLink(team)))];
   return [
     el("h1", `Results for “${text}”`),
-    staleNote({ stale: status.stale ?? (status.keep.length > 0 ? { reason: "not_kept" } : status.partly_stale) }),
+    staleNote({ stale: status.stale ?? (status.partly_stale?.reason !== "not_kept" && status.partly_stale) }),
     columns(
       card("Devices", rows(keyRows, "No key begins like that, and no name has it.")),
       card("Teams", rows(teamRows, noTeam)),

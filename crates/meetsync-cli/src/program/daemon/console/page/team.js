@@ -1,6 +1,7 @@
 // Teams: which of them this device answers for, and for one, its roster, who signed it and what its conflicts are about.
 
 import { get } from "./api.js";
+import { whyRefused } from "./device.js";
 import { drawChain } from "./key.js";
 import {
   age,
@@ -28,6 +29,7 @@ import { devicesOf, isAdmin, maySign, ownPlace } from "./search.js";
 
 export async function teamView(team, status) {
   const [view, own] = await Promise.all([get("team", { team }), ownPlace(status)]);
+  if (await isUnheardOf(view)) return noSuchTeam(view);
   const { conflicts: open } = await get("conflicts", { team, unsettled: true, limit: 1 });
   const [lastSigned, signer, disputes] = await Promise.all([
     lastSignedOfTeams(),
@@ -47,21 +49,39 @@ export async function teamView(team, status) {
   ];
 }
 
+// Any name gets an answer, which for a misspelt one is that nobody may act for it.
+async function isUnheardOf({ team, roster, conflicts }) {
+  if (roster || conflicts.length) return false;
+  const [{ devices }, { rosters }] = await Promise.all([
+    get("devices", { scope: team, limit: 1 }),
+    get("roster-history", { team, limit: 1 }),
+  ]);
+  return !devices.length && !rosters.length;
+}
+
+const noSuchTeam = (view) => [
+  headline("plain", `No team ${view.team} is known here`, "This device holds no roster of it, and no key that is enrolled in it. Check the spelling."),
+  staleNote(view),
+  gapNote(view, "teams"),
+];
+
 // A meeting shows only that this device has what its peer had. Neither may have heard of the team for weeks.
 async function lastSignedOfTeams() {
   const { now, regions } = await get("fleet").catch(() => ({ regions: [] }));
   const inWords = ({ last_signed }) =>
-    last_signed === null ? "No fact that the team has signed is here." : `The team last signed a fact ${age(now - last_signed)}, as far as is known here.`;
+    last_signed === null ? "No fact by the team's trusted keys is here." : `The team last signed a fact ${age(now - last_signed)}, as far as is known here.`;
   return new Map(regions.flatMap(({ teams }) => teams).map((one) => [one.team, inWords(one)]));
 }
 
-export function knowledge({ stale, agreed, member_stale }) {
+export function knowledge({ stale, agreed, member_stale, roster }) {
   if (!agreed) return staleNote({ stale });
   if (member_stale?.reason === "not_kept")
     return banner(
       "warn",
       "This device refuses some questions about this team",
-      "The roster lists a key that is cut off, unknown or of a scope that is not kept here. About such a key, or about anyone who is off the roster, it may be necessary to ask a whole device.",
+      roster
+        ? "The roster lists a key that is cut off, unknown or of a scope that is not kept here. About such a key, or about anyone who is off the roster, it may be necessary to ask a whole device."
+        : "It has no roster in force. About a member who is cut off or unknown here, ask a whole device.",
     );
   if (member_stale) return banner("warn", "This device cannot answer for every member yet", whyStale(member_stale));
   return el("p.quiet", `This device can answer for this team. This device last synced ${age(agreed.age_seconds)}.`);
@@ -87,7 +107,7 @@ export async function memberCards({ team, roster, members, stale }, own) {
     card(
       roster ? count(members.length, "member") : none,
       roster
-        ? [el("p.quiet", `Roster in force: version ${roster.version}`), list(members)]
+        ? [el("p.quiet", `${stale ? "The last roster known here" : "Roster in force"}: version ${roster.version}`), list(members)]
         : el("p", meaning),
       maySign(own, team) && button("link", "Edit the roster…", () => editRoster(team)),
     ),
@@ -105,7 +125,6 @@ export function teamRow({ team, agreed, member_stale }, lastSigned) {
 
 export async function allTeams(_, { stale, partly_stale }) {
   const [{ all_teams, teams, more_teams }, lastSigned] = await Promise.all([get("coverage"), lastSignedOfTeams()]);
-  const why = stale ?? partly_stale;
   return [
     all_teams
       ? headline(
@@ -118,7 +137,7 @@ export async function allTeams(_, { stale, partly_stale }) {
       : headline(
           "warn",
           stale ? "This device cannot answer for any team" : "Some teams may get no answer here",
-          why && whyStale(why),
+          stale ? whyStale(stale) : whyRefused(partly_stale, { teams }),
         ),
     card(
       "Teams",
