@@ -339,7 +339,7 @@ test("a stale admin is warned before it signs, and may go on", async () => {
   await inspect(page, "stale-signing");
   await tap(page, "Sign the roster anyway");
   await tap(page, "Done");
-  await sees(page, "Roster in force: version 1");
+  await sees(page, "The last roster known here: version 1");
 });
 
 test("a team's admin hands her team over to a new coordinator, and keeps her key", async () => {
