@@ -113,13 +113,16 @@ test("once an admin is revoked, a device says that others may need a rescue, als
   const root = await founded();
   const alma = root.sponsor("admin", TEAM);
   alma.sponsor("device", TEAM);
-  gather(root, alma);
+  const witness = root.sponsor("admin", "south");
+  gather(root, alma, witness);
   const page = await screenOf(root);
   assert.doesNotMatch(await textAt(page, `#/team/${TEAM}`, TEAM), /Another device may list/);
   root.run("revoke", alma.key, "--yes");
   await sees(page, "need a rescue, since this one may lack what a revoked admin has signed");
   await page.finish();
   root.run("compact", "--yes");
+  // Until a meeting, it would say that it is stale.
+  gather(root, witness);
   const later = await screenOf(root);
   assert.match(await textAt(later, `#/team/${TEAM}`, TEAM), /need a rescue, since this one may lack .* a compaction/);
   assert.match(await textAt(later, "#/search/tablet", "Results"), /more results, since this one may lack .* a compaction/);
