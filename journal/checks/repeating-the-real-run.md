@@ -18,7 +18,30 @@ The first failure, in the suite itself, was [the refusal below a conflict](../bu
 | 1 | A subkey was refused as `not_agreed`, after two cut meetings with its sponsor | **Open.** The sponsor's [digest of its revoked keys](../bugs/bug-7201-keys-below-a-carrier-that-are-not-named.md) may explain it. Not traced |
 | 1 | A device took a revocation of a key for which it already had another | **Open,** and not traced. No answer was wrong |
 
-**So this test can still fail by chance,** in about 3 of 48 fleets under that load. All three open kinds appeared only on the later build. That may mean that its new rules make them likelier, but the counts are too small to show it.
+**So at release 0.3.0 this test could still fail by chance,** in about 3 of 48 fleets under that load. All three open kinds appeared only on the later build. That may mean that its new rules make them likelier, but the counts are too small to show it.
+
+## After the release
+
+The test was repeated unchanged, six or seven fleets at once, with debug builds, on 32 cores that other builds shared.
+
+| program | load | fleets | the judge found a violation | too little evidence |
+| --- | --- | --- | --- | --- |
+| `bb997f42` | 55 to 95 | 153 | 3 | 0 |
+| `1db577a7` | 85 to 110 | 42 | 0 | 9 |
+| a working copy just before `0148c030` | 95 to 145 | 52 | 0 | 5 |
+
+To meet the rarer kinds, another 107 fleets had eight times as many cut links, and more wipes and revocations. Those found two new mistakes, and none of the old kinds. So those were staged by hand on real daemons.
+
+| what the judge said | cause |
+| --- | --- |
+| A device took a second revocation, in all three failures above | [A race, with one mistake of the product and one of the judge](../bugs/bug-11500-two-revocations-at-one-moment.md) |
+| A wiped device acted as if it had caught up | [The judge](../bugs/bug-11502-the-judge-and-a-cut-survey.md). It was staged |
+| A subkey was refused as `not_agreed` | Probably [the judge](../bugs/bug-11504-the-judge-and-a-carrier-that-died.md). The staged case has the same symptom, but the first record is lost |
+| `facts_missed` without a cause | Probably bug 10903. It never came again after that fix. A first start was killed at 65 points and its store wiped, and none gave that refusal. With the file of names emptied as well, 6 of 13 did |
+| A status counted a fact too early | [The judge](../bugs/bug-11501-the-judge-believed-a-revocations-date.md) |
+| The fleet never settled | [The recorder](../bugs/bug-11503-the-recorder-and-an-unattested-snapshot.md) |
+
+**On a starved machine the test still fails,** with no violation. Its load lasts 25 s by the clock, and it demands that each kind of answer was seen. At the highest loads above, a third of the machine's time was also taken by its host. Devices were then stale most of the time, and none of a fleet's 9 to 17 requests for its coverage listed a team as agreed. The test was left as it is, since it rightly says that such a run has shown too little. So 100 fleets in a row have not been shown.
 
 ## Two other judges
 
