@@ -158,7 +158,10 @@ test("a settled conflict is history, not an alarm", async () => {
   root.signRoster("camp", 1, [root]);
   root.signRoster("camp", 1, [new Device()]);
   root.signRoster("camp", 2, [root]);
+  const witness = root.sponsor("admin", "north");
   await root.serve();
+  // A stale device cannot say that there is no conflict.
+  for (const _ of [1, 2]) witness.run("meet", root.address);
   await withConsole(root, async (page) => {
     await sees(section(page, "Roster conflicts"), "No rosters are in conflict.");
     await open(page, "camp");
