@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Caps, Device, Error, Platform, Provenance, Settings, Staleness};
-use meetsync_testkit::disk::{DiskFault, Image};
+use meetsync_testkit::disk::{DiskFault, Failing, Image, Sweep, sweep};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Network};
@@ -101,6 +101,14 @@ impl Stage {
         store.image()
     }
 
+    fn restored() -> Self {
+        let stage = Self::new();
+        let backup = stage.store.image();
+        stage.take_removal();
+        stage.store.restore(backup);
+        stage
+    }
+
     fn wiped() -> Self {
         let stage = Self::new();
         stage.take_removal();
@@ -129,6 +137,96 @@ impl Stage {
     fn diverged() -> Self {
         Self::put_back_after(|net, depot| give(depot, &net.teams[3][4].subkeys(8)))
     }
+
+    /// Runs `work` under each fault, on copies of the disks. It returns the device, if it has started one. Then the disks
+    /// work again.
+    fn sweep(
+        &self,
+        failing: Failing,
+        work: impl Fn(&Sweep, &Platform) -> Option<Device>,
+        gaps: &mut Vec<String>,
+    ) {
+        let aware = self.net.device(&self.net.root, &self.rosters);
+        let runs = sweep(failing, |run| {
+            let [disk, second] =
+                [&self.store, &self.second].map(|it| run.wrap(FaultyDisk::holding(it.image())));
+            let platform = Platform { disk, second_disk: Some(second), ..self.net.platform() };
+            if let Some(depot) = work(run, &platform) {
+                assert_ne!(self.answer_beside(&depot, &self.unaware), Allowed, "{run}");
+            }
+            let depot = self.start_on(&platform).unwrap_or_else(|error| panic!("{run}: {error}"));
+            assert_ne!(self.answer_beside(&depot, &self.unaware), Allowed, "{run}, and a restart");
+            if self.answer_beside(&depot, &aware) == Gap {
+                gaps.push(run.to_string());
+                depot.declare_handed_in_again().unwrap();
+            }
+            assert_eq!(self.answer_beside(&depot, &aware), Denied, "{run}, and the cure");
+        });
+        assert!(runs > 0);
+    }
+
+    fn sweep_the_start(&self) {
+        let mut gaps = Vec::new();
+        for failing in [Failing::OneCall, Failing::Reads, Failing::Writes] {
+            self.sweep(failing, |run, platform| run.during(|| self.start_on(platform)).ok(), &mut gaps);
+        }
+        assert_eq!(gaps, [""; 0], "a fault in a start has opened the gap");
+    }
+}
+
+#[test]
+fn no_fault_in_the_start_of_a_restored_store_brings_back_the_member() {
+    Stage::restored().sweep_the_start();
+}
+
+#[test]
+fn nor_in_that_of_a_wiped_store() {
+    Stage::wiped().sweep_the_start();
+}
+
+#[test]
+fn nor_in_that_of_a_provisioned_store() {
+    Stage::provisioned().sweep_the_start();
+}
+
+#[test]
+fn nor_in_that_of_a_store_that_has_diverged() {
+    Stage::diverged().sweep_the_start();
+}
+
+#[test]
+fn nor_in_a_provisioning() {
+    let (stage, mut gaps) = (Stage::wiped(), Vec::new());
+    let snapshot = stage.snapshot_of(&stage.unaware);
+    for failing in [Failing::OneCall, Failing::Reads, Failing::Writes] {
+        let provision = |run: &Sweep, platform: &Platform| {
+            let (source, settings) = (snapshot.clone(), &stage.settings);
+            drop(run.during(|| {
+                meetsync::provision(platform, source, Provenance::Outside, settings, &mut |_, _| {})
+            }));
+            None
+        };
+        stage.sweep(failing, provision, &mut gaps);
+    }
+    // Only a write that the names have missed may leave more to do than meeting a witness.
+    gaps.retain(|run| !run.ends_with("(write acknowledged)") && !run.ends_with("(sync acknowledged)"));
+    assert_eq!(gaps, [""; 0]);
+}
+
+#[test]
+fn one_failed_call_in_the_start_of_a_sound_store_costs_no_refusal_after_the_next() {
+    let stage = Stage::new();
+    sweep(Failing::OneCall, |run| {
+        let [disk, second] =
+            [&stage.store, &stage.second].map(|it| run.wrap(FaultyDisk::holding(it.image())));
+        let platform = Platform { disk, second_disk: Some(second), ..stage.net.platform() };
+        drop(run.during(|| stage.start_on(&platform)));
+        assert_eq!(
+            stage.answer_beside(&stage.start_on(&platform).unwrap(), &stage.unaware),
+            Allowed,
+            "{run}"
+        );
+    });
 }
 
 #[test]
