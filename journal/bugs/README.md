@@ -272,7 +272,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | limit A |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | fixed. |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -916,7 +916,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
 | [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
-| [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | open (wrong yes) |
+| [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | fixed. [Bug 11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) is what remains. |
 | [10400](bug-10400-a-summary-fits-every-head.md) | The summary of the roster names fitted every head | fixed. |
 | [10401](bug-10401-provision-advises-a-confirmed-device.md) | `provision` asks for a confirmed device's snapshot when it has just been given one | open (cost) |
 | [10402](bug-10402-one-message-below-a-revoked-key.md) | One message of facts below a revoked key can leave after the revocation | open (cost) |
@@ -928,5 +928,89 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | open (cost) |
 | [10902](bug-10902-a-basis-depends-on-the-order.md) | The basis of an edit depended on the order in which a conflict had come | fixed. |
 | [10903](bug-10903-an-empty-file-of-roster-names.md) | A wipe before the first commit stopped the answers about teams | fixed. |
+| [11000](bug-11000-a-question-overlaps-a-removal.md) | A question that overlapped the arrival of a removal got a yes | fixed. |
+| [11001](bug-11001-a-snapshot-overlaps-a-removal.md) | A snapshot that lacked a missed removal was attested | fixed. |
+| [11002](bug-11002-own-revocation-ahead-of-its-commit.md) | A device that knew itself to be revoked said yes while an import committed | fixed. |
+| [11003](bug-11003-a-revoked-key-is-called-not-on-the-roster.md) | A revoked key was denied as not on the roster while an import committed | fixed. |
+| [11004](bug-11004-no-event-for-a-declined-revocation.md) | A revocation that the disk declined caused no event | fixed. |
+| [11005](bug-11005-must-disconnect-waits-for-an-import.md) | Events and `must-disconnect` waited for the commit of an import | fixed. |
+| [11006](bug-11006-a-frozen-disk-says-yes.md) | A device whose disk was frozen allowed a key whose revocation it had received | fixed. |
+| [11007](bug-11007-a-deputy-voids-a-warning.md) | A second sponsor voided the warning of a cut meeting | fixed. |
+| [11008](bug-11008-the-iroh-example-deletes-records.md) | The iroh example deleted the records whose names began with the name that was set | fixed. |
+| [11009](bug-11009-the-iroh-example-hangs-on-a-backlog.md) | The iroh example hung when over about 320 records arrived in one sync | fixed. |
+| [11010](bug-11010-a-killed-late-copy-lets-a-removed-member-in.md) | A kill during `handover recover` let a removed member in | fixed. |
+| [11011](bug-11011-a-restored-admin-undoes-her-own-removal.md) | After a restore, `handover recover` undid the admin's own removal | fixed. |
+| [11012](bug-11012-a-busy-store-takes-itself-for-an-old-copy.md) | Beside a failing second disk, a busy store believed that it had lost facts | fixed. |
+| [11100](bug-11100-a-failed-read-drops-a-removal.md) | A failed read dropped a verified removal without a trace | fixed. |
+| [11101](bug-11101-an-unsaved-list-is-forgotten.md) | A restart forgot a removal that a full disk had declined in an import | fixed. |
+| [11102](bug-11102-a-gap-whose-cure-does-not-work.md) | The gap outlasted its cure after a restart, or after an import of several parts | fixed. |
+| [11103](bug-11103-an-interrupted-repeat-closes-the-gap.md) | An interrupted repeat of an import closed the gap | fixed. |
+| [11104](bug-11104-a-damaged-list-counts-as-empty.md) | A damaged list of awaited facts counted as empty | fixed. |
+| [11105](bug-11105-a-phone-drops-a-removal-ahead-of-its-signer.md) | A partial device dropped another scope's removal that its operator handed in | fixed. |
+| [11106](bug-11106-a-full-region-passes-over-removals.md) | After a full region's raise, a device allowed removed members | fixed. |
+| [11107](bug-11107-a-witness-vouches-beyond-64-rosters.md) | A witness that awaited over 64 rosters vouched for the others | fixed. |
+| [11108](bug-11108-a-wiped-phone-awaits-a-former-head.md) | A wiped phone waited for a roster that no meeting brings | fixed. |
+| [11109](bug-11109-false-words-after-a-wipe.md) | After a wipe, `fact_awaited` blamed a lack of room or damage | fixed. |
+| [11110](bug-11110-an-unnamed-removal-is-given-up.md) | A removal that the device cannot name is given up after a period | limit A |
+| [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | open (stall) |
+| [11200](bug-11200-a-second-folder-in-a-subvolume-misses-revocations.md) | A second folder in a Btrfs subvolume misses revocations and removals | fixed. |
+| [11201](bug-11201-a-snapshot-holds-the-room-for-revocations.md) | With one Btrfs snapshot a full disk takes no revocation, and a restart forgets them | fixed. |
+| [11202](bug-11202-a-sparse-restore-leaves-no-room.md) | After a sparse restore, a full disk loses revocations | fixed. |
+| [11203](bug-11203-names-that-cannot-be-read-count-as-none.md) | A file of names that cannot be opened counts as whole and empty | fixed. |
+| [11204](bug-11204-a-store-that-is-put-back-forgets-removals.md) | A store that is put back after another copy has run forgets removals | fixed. |
+| [11205](bug-11205-provision-stands-in-for-lost-names.md) | `provision` takes lost names of rosters for checked | fixed. |
+| [11206](bug-11206-declare-current-passes-after-provision.md) | After `provision`, `declare-current` passes on a store that has lost facts | fixed. |
+| [11207](bug-11207-a-large-snapshot-opens-the-gap.md) | A new device that is filled from a large snapshot refuses every team for a day | fixed. |
+| [11208](bug-11208-going-back-and-upgrading-again.md) | Going back to 0.2.0 with an older export, and upgrading again, forgets a removal | fixed. |
+| [11209](bug-11209-compact-deadlocks-with-a-commit.md) | `compact` deadlocks with a commit if `store/paired` is missing | fixed. |
+| [11210](bug-11210-the-ballast-takes-a-whole-quota.md) | The ballast takes all of a quota, or every free inode | fixed. |
+| [11211](bug-11211-the-folders-own-files-get-no-ballast.md) | The device's own small files get no room from the ballast | fixed. |
+| [11212](bug-11212-a-move-keeps-one-file-of-names.md) | A move of the second copy keeps only one folder's names of rosters | fixed. |
+| [11213](bug-11213-abandon-folder-leaves-no-second-copy.md) | `abandon-folder` leaves the device with no second copy | fixed. |
+| [11214](bug-11214-root-fills-an-ext4.md) | If a program of root fills an ext4, the ballast makes no room | open (stall) |
+| [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses revocations unnoticed | open (wrong yes) |
+| [11400](bug-11400-revoke-signs-although-its-preview-has-changed.md) | `revoke` signed although what it had shown had changed | fixed. |
+| [11401](bug-11401-join-leaves-a-new-subkey-trusted.md) | `join` left a subkey trusted that was enrolled while it asked | fixed. |
+| [11402](bug-11402-a-named-version-lets-removed-members-in.md) | `roster sign --version` let removed members back in, with no question | fixed. |
+| [11403](bug-11403-enroll-all-takes-another-file.md) | `enroll-all` enrolled a file that no row named, as an admin | fixed. |
+| [11404](bug-11404-enroll-all-signs-an-unseen-label.md) | `enroll-all` signed a label that nobody saw | fixed. |
+| [11405](bug-11405-revoke-all-skips-keys-above-the-headings.md) | `revoke-all` skipped keys above the headings | fixed. |
+| [11406](bug-11406-ditto-marks-hide-a-row.md) | Two ditto marks hid a row from `revoke-all` | fixed. |
+| [11407](bug-11407-a-second-column-of-keys.md) | `revoke-all` did not mention a second column of keys | fixed. |
+| [11408](bug-11408-one-label-makes-the-list-no-sheet.md) | One label made the program's own list "no sheet" | fixed. |
+| [11409](bug-11409-the-urgent-export-lacks-a-subkeys-revocation.md) | The urgent export lacked the revocation of a subkey | fixed. |
+| [11410](bug-11410-exports-drop-unstored-revocations.md) | An export dropped unstored revocations in silence | fixed. |
+| [11411](bug-11411-a-device-that-is-behind-calls-its-lists-complete.md) | A device that knew that it was behind called its lists complete | fixed. |
+| [11412](bug-11412-fleet-misses-a-cut-off-team.md) | `fleet` missed teams that were cut off | fixed. |
+| [11413](bug-11413-lists-leave-out-what-is-held.md) | Two lists left out what the device held | fixed. |
+| [11414](bug-11414-reach-forgets-after-compact.md) | `reach` forgot every meeting after `compact` | fixed. |
+| [11415](bug-11415-the-history-credits-the-wrong-admin.md) | A team's history credited changes to admins who had not made them | fixed. |
+| [11416](bug-11416-an-old-daemon-is-called-a-wrong-path.md) | After an upgrade, commands blamed the API | fixed. |
+| [11417](bug-11417-one-nickname-too-many.md) | One nickname too many made all nicknames unusable | fixed. |
+| [11418](bug-11418-false-statements-about-the-tools.md) | False statements about the tools | fixed. |
+| [11419](bug-11419-a-killed-rescue-is-not-finished.md) | A rescue that was killed was not finished by running `enroll` again | fixed. |
+| [11500](bug-11500-two-revocations-at-one-moment.md) | A revocation that had been reported was not stored, if another of its key overtook it | fixed. |
+| [11501](bug-11501-the-judge-believed-a-revocations-date.md) | The judge took a revocation's date for the time of its signing | fixed. |
+| [11502](bug-11502-the-judge-and-a-cut-survey.md) | The judge let no cut meeting catch a whole device up | fixed. |
+| [11503](bug-11503-the-recorder-and-an-unattested-snapshot.md) | The recorder stopped if its witness did not attest a snapshot | fixed. |
+| [11504](bug-11504-the-judge-and-a-carrier-that-died.md) | The judge forgot the revocations of a carrier that died before its next listing | fixed. |
+| [11510](bug-11510-a-partial-server-keeps-a-cut-off-login.md) | A server with `keep` never ended the login of a cut-off key that it had dropped | fixed. |
+| [11511](bug-11511-a-list-of-accounts-switches-the-hook-off.md) | A list of accounts switched the SSH hook off | fixed. |
+| [11512](bug-11512-a-login-outlives-its-watcher.md) | An SSH login was never ended once its watcher had died | fixed. |
+| [11513](bug-11513-a-command-without-a-terminal.md) | A command without a terminal ran on after its key was revoked | fixed. |
+| [11514](bug-11514-the-pam-line-locks-the-operator-out.md) | The documented PAM line locked every account out once the program was gone | fixed. |
+| [11520](bug-11520-the-reticulum-adapter-dies-with-rnsd.md) | The Reticulum adapter died when `rnsd` restarted | fixed. |
+| [11521](bug-11521-a-meshtastic-node-drops-revocations.md) | A Meshtastic node dropped the revocations, and nothing said so | fixed. |
+| [11522](bug-11522-the-api-joins-no-pieces.md) | A client that drove a radio through the API never got a revocation that was sent in pieces | fixed. |
+| [11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) | A removal stays on a partial device that does not see the conflict above it | open (wrong yes) |
+| [11700](bug-11700-the-guardians-revocation-cannot-be-finished.md) | The guardians' revocation could not be finished after a cancel or a reload | fixed. |
+| [11701](bug-11701-the-page-answers-for-the-device.md) | The console gave answers that the device refused | fixed. |
+| [11702](bug-11702-can-answer-for-a-team-without-a-roster.md) | A partial device said that it could answer for a team whose only admin was revoked | fixed. |
+| [11703](bug-11703-the-consoles-history-credits-the-wrong-admin.md) | The console's history made claims across missing versions | fixed. |
+| [11704](bug-11704-the-fleet-hides-a-team-without-an-admin.md) | The fleet did not say that a team had lost its only admin | fixed. |
+| [11705](bug-11705-a-keys-page-knows-only-its-own-scope.md) | A key's page looked only at the team of its scope | fixed. |
+| [11706](bug-11706-her-own-roster-is-called-anothers.md) | An admin was told that her own roster was another admin's | fixed. |
+| [11707](bug-11707-an-expired-link-works-after-a-sleep.md) | An expired link to the console worked for up to 10 s after a sleep | fixed. |
+| [11708](bug-11708-small-slips-of-the-console.md) | Small slips of the console | fixed. |
 
 <!-- to here -->
