@@ -51,6 +51,8 @@ impl Fleet {
         let index = self.running();
         let phone = &mut self.phones[index];
         let intakes = phone.device.as_ref().and_then(|device| device.add_facts(&facts).ok());
+        phone.has_failed_an_import |=
+            phone.device.is_some() && intakes.is_none() && facts.iter().any(Fact::can_change_a_roster);
         let intakes: Vec<_> = facts.into_iter().zip(intakes.unwrap_or_default()).collect();
         let stored =
             intakes.iter().filter(|(_, intake)| *intake == Intake::Stored && phone.disk.halted().is_none());

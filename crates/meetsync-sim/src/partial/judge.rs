@@ -246,7 +246,9 @@ impl Fleet {
                     // Limit A: the peer whose fact it has declined may be gone.
                     Error::Stale(Staleness::FactAwaited { .. }) => phone.has_had_disk_trouble,
                     // A peer that has held facts back may be gone too, but that wait is for one period at most.
-                    Error::Stale(Staleness::FactsMissed { .. }) if may_wait && phone.has_had_disk_trouble => {
+                    Error::Stale(Staleness::FactsMissed { .. })
+                        if may_wait && (phone.has_had_disk_trouble || phone.has_failed_an_import) =>
+                    {
                         waits = true;
                         true
                     }

@@ -23,6 +23,8 @@ pub struct Phone {
     pub is_away: bool,
     pub has_lost_past: bool,
     pub has_had_disk_trouble: bool,
+    /// It was handed rosters or admins, and failed to take them, such as during a repair.
+    pub has_failed_an_import: bool,
     /// The facts that its operator has seen it store.
     pub acknowledged: Vec<Fact>,
     /// The last round that it has ended together with the others, if it has not had to catch up since.
@@ -49,6 +51,7 @@ impl Phone {
             is_away,
             has_lost_past,
             has_had_disk_trouble: false,
+            has_failed_an_import: false,
             acknowledged,
             round,
             witnesses,
