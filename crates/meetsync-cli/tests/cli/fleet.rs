@@ -49,14 +49,15 @@ fn it_shows_the_bulletins_the_silent_teams_and_what_grows_by_the_word_of_trusted
     client.add_facts(&facts).unwrap();
 
     let fleet = client.fleet(None).unwrap().shown;
-    let mut expected = [
+    let mut expected = vec![
         ("north/busy", Some(2), false),
         ("north/mute", None, true),
         ("north/quiet", Some(20), true),
-        ("north/robbed", Some(0), false),
+        ("north/robbed", Some(30), true),
+        ("north/robbed/made-up", Some(0), false),
         ("south/new", None, false),
     ];
-    assert_eq!((teams(&fleet), fleet.dated_ahead, fleet.stale.is_some()), (expected.to_vec(), 1, true));
+    assert_eq!((teams(&fleet), fleet.dated_ahead, fleet.stale.is_some()), (expected.clone(), 1, true));
     let signers = fleet.regions.iter().flat_map(|region| &region.signers);
     let signers = signers.map(|it| (it.key, it.bulletin.map(|it| (it.id, it.listed)))).collect_vec();
     assert_eq!(signers, [(root.key(), None), (north.key(), Some((bulletin.id(), 1))), (south.key(), None)]);
@@ -69,7 +70,8 @@ fn it_shows_the_bulletins_the_silent_teams_and_what_grows_by_the_word_of_trusted
     assert_eq!(teams(&month)[2], ("north/quiet", Some(20), false));
 
     client.add_facts(&[robbed.revoke(&thief), work(&mute, now, 0)]).unwrap();
-    (expected[1], expected[3]) = (("north/mute", Some(0), false), ("north/robbed", Some(30), true));
+    expected[1] = ("north/mute", Some(0), false);
+    expected.retain(|(team, ..)| *team != "north/robbed/made-up");
     for _ in 0..2 {
         let fleet = client.fleet(None).unwrap().shown;
         assert_eq!(teams(&fleet), expected);
