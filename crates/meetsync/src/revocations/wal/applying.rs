@@ -33,12 +33,21 @@ impl RevocationWal {
         self.apply_and(host, Retry::Nothing)
     }
 
-    /// For a question, which must not wait for a repair or for another call's sync of the write-ahead log.
-    /// It gives the disk's error, if that is why it has failed.
-    pub(crate) fn try_to_get_well(&self, host: &impl WalHost, view: &View) -> Option<StoreError> {
-        work::check_may_read().ok()?;
-        let is_due = self.check(host, view).is_err() && view.has_revocations_of(0) && !self.state.is_locked();
-        is_due.then(|| self.apply(host))?.err().filter(|error| matches!(error, StoreError::Io(_)))
+    /// For a question that has found the device not well. Returns whether it should look again, or the store's error if
+    /// that is why the device stays so. It waits for no repair, and for another call's sync only until that `hangs`.
+    pub(crate) fn try_to_get_well(&self, host: &impl WalHost, view: &View, hangs: bool) -> Result<bool> {
+        if work::check_may_read().is_err() || !view.has_revocations_of(0) {
+            return Ok(false);
+        }
+        if self.state.is_locked() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            return Ok(!hangs);
+        }
+        match self.apply(host) {
+            Ok(_) | Err(StoreError::Rewritten) => Ok(host.check_migrated().is_ok()),
+            Err(error @ (StoreError::Io(_) | StoreError::Damaged(_))) => Err(error),
+            Err(_) => Ok(false),
+        }
     }
 
     /// For a meeting that is about to take its sums: the disk may work again.

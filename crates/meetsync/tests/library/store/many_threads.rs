@@ -13,7 +13,8 @@ use meetsync::platform::{Disk, File, MemoryDisk};
 use meetsync::{Caps, Device, Intake, Platform, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::{DiskFault, Image};
-use meetsync_testkit::network::{count_held, maintain};
+use meetsync_testkit::link::sessions;
+use meetsync_testkit::network::{count_held, give, maintain, open_caught_up};
 use meetsync_testkit::{FaultyDisk, Member, roots};
 use parking_lot::{Mutex, RwLock};
 
@@ -296,4 +297,43 @@ fn nothing_that_was_told_is_lost_to_a_power_cut_and_one_file() {
 fn repairs_in_their_midst_hold_up_nobody_for_good_and_lose_no_revocation() {
     let [root, ..] = roots();
     cuts_under_load(&root, &teams(&root), &mut Rng::with_seed(0), Trouble::Repairs);
+}
+
+/// The end of a compaction fails the meetings that are under way, whose revocations then go to the write-ahead log.
+#[test]
+fn a_compaction_beside_meetings_fails_no_question() {
+    let ([root, witness, _], power) = (roots(), Arc::new(RwLock::new(())));
+    let [own, second] = [(); 2].map(|()| Arc::new(Slow(FaultyDisk::default(), power.clone())));
+    let platform = Platform { second_disk: Some(second), ..Platform::on(own) };
+    let device = Device::found(platform, root.identity(), Settings::default()).unwrap();
+    let platform = Platform::on(Arc::<MemoryDisk>::default());
+    let peer = open_caught_up(platform, &root, witness.identity(), Settings::default());
+    for round in 0..20 {
+        let keys = Vec::from_iter((0..5).map(|n| root.enroll(&format!("{round}/{n}"), Role::Device, "n")));
+        let enrollments = Vec::from_iter(keys.iter().map(Member::enrollment));
+        // The subkey gives the compaction something to drop.
+        give(&device, &[&enrollments[..], &keys[0].subkeys(1)].concat());
+        give(&device, &[root.revoke(&keys[0])]);
+        give(&peer, &enrollments);
+        // These meetings begin before the compaction, and bring their revocations after it.
+        let begun = Vec::from_iter(keys[1..].iter().map(|key| {
+            give(&peer, &[root.revoke(key)]);
+            sessions([&peer, &device])
+        }));
+        device.compact(&mut |_, _| ()).unwrap();
+        thread::scope(|scope| {
+            let meeting = scope.spawn(|| {
+                for mut sides in begun {
+                    for side in [0, 1].repeat(4) {
+                        let bytes = Vec::from_iter(std::iter::from_fn(|| sides[side].transmit()).flatten());
+                        sides[1 - side].receive(&bytes);
+                    }
+                }
+            });
+            while !meeting.is_finished() {
+                assert!(!device.must_disconnect(&root.key()).unwrap());
+                thread::sleep(Duration::from_micros(100));
+            }
+        });
+    }
 }
