@@ -7,7 +7,7 @@ use std::sync::{Arc, Barrier};
 use std::thread;
 
 use itertools::Itertools;
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role, file};
 use meetsync::platform::MemoryDisk;
 use meetsync::transport::Driver;
 use meetsync::{Identity, Outcome, Platform, Settings, Side, Standing};
@@ -86,4 +86,37 @@ fn heavy_calls_take_turns_and_clients_that_stall_hold_up_nobody() {
         assert!(threads.count() < 30);
     }
     assert!(unread.into_iter().all(is_ok));
+}
+
+/// The stalled uploads lose their room after 30 s, and are told so. None has been when the revocation is in.
+#[test]
+fn a_small_body_in_chunks_does_not_wait_for_large_ones_and_a_large_one_arrives_whole() {
+    let depot = Device::founder();
+    let (root, _daemon) = (depot.as_member(), depot.serve());
+    let tablets =
+        (0..600).map(|number| root.enroll(&number.to_string(), Role::Device, "north")).collect_vec();
+    let post_in_chunks = |facts: Vec<Fact>| {
+        let head =
+            "POST /v1/facts HTTP/1.1\r\nContent-Type: application/octet-stream\r\nTransfer-Encoding: chunked";
+        let mut client = request(&depot, head);
+        for chunk in file::encode(facts).chunks(100).chain([&[][..]]) {
+            client
+                .write_all(&[format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat())
+                .unwrap();
+        }
+        assert!(is_ok(client));
+    };
+    post_in_chunks(tablets.iter().map(|one| one.enrollment()).collect());
+    assert_eq!(depot.client().status().unwrap().device.facts, 601);
+
+    // The daemon asks for a body once it has room for it.
+    let stalled = [(); 2].map(|()| {
+        let head = "POST /v1/facts HTTP/1.1\r\nContent-Length: 9999999\r\nExpect: 100-continue";
+        let mut client = request(&depot, head);
+        client.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+        client.set_nonblocking(true).unwrap();
+        client
+    });
+    post_in_chunks(vec![root.revoke(&tablets[0])]);
+    assert!(stalled.into_iter().all(|mut client| client.read(&mut [0]).is_err()), "it has waited for them");
 }

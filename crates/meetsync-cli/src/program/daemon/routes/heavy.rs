@@ -12,9 +12,11 @@ use axum::extract::{FromRequest, MatchedPath, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
+use futures_util::{StreamExt, stream};
 use meetsync_cli::api::{ApiError, ErrorCode, MAX_BODY_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::plumbing::{LimitedBody, Rejection, Reply, bad_request};
 
@@ -115,10 +117,9 @@ pub async fn limit(
     request: Request,
     next: Next,
 ) -> Reply {
-    // A chunked body does not say its size, and may well be one revocation. Only those with facts are taken to be large.
-    let has_chunked_facts =
-        path.as_str().starts_with("/v1/facts") && request.body().size_hint().exact().is_none();
-    if let Some(size) = size_if_large(request.body()).or(has_chunked_facts.then_some(MAX_BODY_BYTES)) {
+    let request = with_size_if_small(request).await?;
+    let is_long_stream = request.body().size_hint().exact().is_none();
+    if let Some(size) = size_if_large(request.body()).or(is_long_stream.then_some(MAX_BODY_BYTES)) {
         calls.upload(size, request, next).await
     } else if let Some(endpoint) =
         calls.endpoints.get(path.as_str()).filter(|_| request.method() != Method::POST)
@@ -129,10 +130,30 @@ pub async fn limit(
     }
 }
 
+/// A chunked body does not say its size, and may well be one revocation. So it is read until it ends or proves large.
+async fn with_size_if_small(request: Request) -> Result<Request, Rejection> {
+    if request.body().size_hint().exact().is_some() {
+        return Ok(request);
+    }
+    let (head, body) = request.into_parts();
+    let (mut start, mut rest) = (Vec::new(), body.into_data_stream());
+    let deadline = Instant::now() + PATIENCE;
+    while start.len() < LARGE_BYTES {
+        match timeout_at(deadline, rest.next()).await.map_err(too_slow)? {
+            Some(chunk) => start.extend_from_slice(&chunk.map_err(|error| bad_request("body", error))?),
+            None => return Ok(Request::from_parts(head, start.into())),
+        }
+    }
+    Ok(Request::from_parts(head, Body::from_stream(stream::iter([Ok(Bytes::from(start))]).chain(rest))))
+}
+
+fn too_slow(_: Elapsed) -> ApiError {
+    bad_request("body", format!("it took over {} s to arrive", PATIENCE.as_secs()))
+}
+
 async fn with_whole_body(request: Request) -> Result<Request, Rejection> {
     let (head, body) = request.into_parts();
     let read = timeout(PATIENCE, LimitedBody::from_request(Request::from_parts(head.clone(), body), &()));
-    let too_slow = |_| bad_request("body", format!("it took over {} s to arrive", PATIENCE.as_secs()));
     let LimitedBody(body) = read.await.map_err(too_slow)??;
     Ok(Request::from_parts(head, body.into()))
 }
