@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Body, Fact, Role, Roster};
 use meetsync::ticket::Invitation;
-use meetsync::{Device, Need, Takeover, WhenStale};
+use meetsync::{Allowances, CallerError, Device, Error, Need, Settings, Takeover, WhenStale};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network, scope};
 
@@ -135,4 +135,35 @@ fn a_roster_that_arrives_after_the_plan_was_shown_is_not_signed() {
     handover.plant(&[handover.roster_with(accomplice)]);
     let shown = handover.accept(plan);
     assert!(!handover.may_act(accomplice), "the plan: {shown}");
+}
+
+#[test]
+fn a_successor_needs_room_for_what_the_keys_below_will_sign_again() {
+    let net = Network::new();
+    let (leaver, admin, heir) = (&net.coordinators[0], &net.teams[0][0], net.admin(&net.root, "r0"));
+    let mut history = vec![heir.enrollment()];
+    history.extend((1..=2500).map(|version| net.roster(admin, version, &net.teams[0])));
+    let allowances = Allowances { region_bytes: 1_000_000, ..Allowances::default() };
+    let raise = |member, mb| net.root.amend_on(1 << 20, member, |terms| terms.allowance_mb = mb).enrollment();
+    history.insert(0, raise(leaver, 4));
+    let successor = net.device_with(&heir, &history, Settings { allowances, ..Settings::default() });
+    let own = device(&net, admin, &history);
+    let invitation = Invitation::new(&heir.charter, &heir.secret, Default::default()).unwrap();
+    own.consent_to_successor(&leaver.key(), &invitation, WhenStale::SignAnyway, || true).unwrap();
+    complete(&own, &successor);
+    let refused = successor.plan_takeover(&leaver.key()).map(|plan| plan.keys);
+    let Err(Error::Caller(CallerError::NoRoomToTakeOver { key, needs_mb })) = refused else {
+        panic!("{refused:?}")
+    };
+    assert_eq!(key, heir.key());
+
+    give(&own, &[raise(&heir, needs_mb.try_into().unwrap())]);
+    complete(&own, &successor);
+    let plan = successor.plan_takeover(&leaver.key()).unwrap();
+    successor.take_over(&leaver.key(), &plan.keys, plan.basis).unwrap();
+    complete(&own, &successor);
+    assert!(own.follow_handovers().unwrap() > 2500);
+    complete(&own, &successor);
+    assert!(successor.is_allowed(&net.teams[0][1].key(), &admin.scope).unwrap());
+    assert!(successor.plan_takeover(&leaver.key()).unwrap().is_empty());
 }

@@ -22,6 +22,7 @@ use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Roster, RosterEdit, Scope};
 use crate::freshness::AnswerContext;
 use crate::ingest::AllowanceUse;
+use crate::store::Subtree;
 use crate::ticket::Invitation;
 use crate::trust::{Grant, Trust};
 use chains::Chains;
@@ -238,8 +239,9 @@ impl Device {
 
     /// A device stores whatever it signs, but its peers take only what the allowances above it let through.
     fn require_room(&self, trust: &Trust, grant: &Grant, drafts: &[Draft]) -> Result<(), Error> {
-        let needs: u64 = drafts.iter().filter(|draft| draft.via == grant.id).map(Draft::cost_at_most).sum();
-        let chain = grant.subtree();
+        let (chain, drafts) = (grant.subtree(), drafts.iter().filter(|draft| draft.via == grant.id));
+        let needs =
+            drafts.clone().map(Draft::cost_at_most).sum::<u64>() + cost_of_following(trust, &chain, drafts)?;
         for depth in (2..=chain.len()).filter(|_| needs > 0) {
             let level = self.0.settings.allowances.level_at_peers(trust.view(), &chain.up_to(depth))?;
             let after = AllowanceUse { used: level.used + needs, ..level };
@@ -280,6 +282,26 @@ impl Device {
 /// roster that removes it is missing.
 fn enrollments_last(drafts: Vec<Draft>) -> impl Iterator<Item = Draft> {
     drafts.into_iter().sorted_by_key(|draft| matches!(draft.body, Body::Enrollment(_)))
+}
+
+/// What the keys that `drafts` enroll below `chain`, and all keys below those, will go on to sign again by themselves.
+fn cost_of_following<'d>(
+    trust: &Trust,
+    chain: &Subtree,
+    drafts: impl Iterator<Item = &'d Draft>,
+) -> Result<u64, Error> {
+    let (view, mut cost) = (trust.view(), 0);
+    let live_cost = |it: &Subtree| -> Result<u64, Error> {
+        Ok(view.cost_of_subtree(it)?.saturating_sub(view.cut_off_cost_of_subtree(it)?))
+    };
+    let keys =
+        drafts.filter_map(|draft| if let Body::Enrollment(one) = &draft.body { Some(one.key) } else { None });
+    for key in keys.unique() {
+        let costs = trust.live_grants(&key)?.into_iter().map(|grant| live_cost(&grant.subtree()));
+        let most = costs.process_results(|costs| costs.max())?.unwrap_or(0);
+        cost += most.saturating_sub(live_cost(&chain.child(key))?);
+    }
+    Ok(cost)
 }
 
 /// The enrollment of `key` by `leaver`, if `successor` could take that over.
