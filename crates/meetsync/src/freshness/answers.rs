@@ -64,6 +64,22 @@ impl AnswerContext<'_> {
         if !grants.is_empty() {
             return self.dated(self.answer(true, support)?, &grants);
         }
+        self.denial(key, support)
+    }
+
+    /// Whether `key`, which the roster of `team` lists, may act for it. A partial device cannot say whether a cut-off key
+    /// is a subkey somewhere else. But only a subkey of a listed member could act here, and it may keep all those.
+    pub fn listed_may_act(&self, key: &Key, team: &Scope) -> Result<bool, NoAnswer> {
+        if !self.holds_only_part() || self.is_only_briefed || self.trust.standing(key)? != Standing::CutOff {
+            return Ok(self.verdict(key, Some(team))?.value);
+        }
+        let roster = self.trust.apparent_roster(team)?;
+        let of_team = self.support_for_roster(team, roster.as_ref(), RestsOn::AgreedRosters)?;
+        Ok(self.denial(key, self.with_no_subkey_of_members(key, roster.as_ref(), of_team)?)?.value)
+    }
+
+    /// A no for `key`, unless an enrollment of it is awaited.
+    fn denial(&self, key: &Key, support: Support) -> Result<Answer<bool>, NoAnswer> {
         let awaited = self.awaited(|fact| Ok(fact.key() == Some(*key)))?;
         self.answer(false, support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }

@@ -27,13 +27,13 @@ impl Device {
     }
 
     /// The keys on the roster in force that may act for the team, such as for encrypting a file to them. A roster keeps
-    /// the keys that are revoked or cut off, and this does not. A privileged request: if the answer about any one of them
-    /// is refused, all are.
+    /// the keys that are revoked or cut off, and this does not. A privileged request: if the device is unsure of any one
+    /// of them, it refuses.
     pub fn allowed_members(&self, team: &Scope) -> Result<Vec<Key>, Error> {
         self.ask(None, Some(team), |context| {
             let mut allowed = Vec::new();
             for key in context.roster(team)?.value.into_iter().flat_map(|roster| roster.members) {
-                allowed.extend(context.verdict(&key, Some(team))?.value.then_some(key));
+                allowed.extend(context.listed_may_act(&key, team)?.then_some(key));
             }
             Ok(allowed)
         })
