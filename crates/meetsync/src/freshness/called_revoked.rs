@@ -104,9 +104,13 @@ impl CalledRevoked {
         }
     }
 
-    /// The key, while it is still trusted there.
+    /// The key, while it is still trusted there. One that was named may be trusted under any sponsor.
     pub fn live_key(&self, trust: &Trust) -> Result<Option<Key>> {
         match self {
+            Self::Known(subtree) if !trust.is_live(subtree)? => match subtree.last() {
+                Some(key) => Ok(trust.looks_trusted(key)?.then_some(*key)),
+                None => Ok(None),
+            },
             Self::Known(subtree)
             | Self::Below(subtree)
             | Self::Children { sponsor: subtree, .. }

@@ -12,6 +12,7 @@
 mod agreement;
 mod agreements;
 mod answers;
+mod awaited_revocations;
 mod called_revoked;
 mod condition;
 mod gaps;

@@ -6,6 +6,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use itertools::Itertools;
+
 use super::{Answer, AnswerContext, NoAnswer, Staleness};
 use crate::fact::{Date, Fact, Key, Role};
 use crate::store::{BulletinContents, Subtree, in_fair_order};
@@ -73,10 +75,12 @@ impl AnswerContext<'_> {
         let mut unsure = self.trust.unvouched_subtrees()?.to_vec();
         let Some(suspects) = self.suspects_to_list(signer)? else { return Ok(None) };
         unsure.extend(suspects);
-        while let Some(awaited) =
-            self.trust.awaited(|fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
-        {
-            unsure.push(awaited.chain);
+        let mut seen = Vec::new();
+        while let Some(awaited) = self.trust.awaited(|fact| {
+            Ok(fact.is_of_revocations() && !seen.contains(&(fact.chain.clone(), fact.is_lasting())))
+        })? {
+            seen.push((awaited.chain.clone(), awaited.is_lasting()));
+            unsure.extend(self.subtrees_awaiting(awaited)?);
         }
         if unsure.iter().any(|subtree| subtree.holds(signer)) {
             return Ok(None);
@@ -94,7 +98,7 @@ impl AnswerContext<'_> {
         }
         let mut listing = view.revoked_members_below(signer, room - keys.len())?;
         let unsure = unsure.iter().filter(|subtree| signer.holds(subtree));
-        let unsure = Vec::from_iter(unsure.filter_map(|subtree| subtree.last().copied()));
+        let unsure = Vec::from_iter(unsure.filter_map(|subtree| subtree.last().copied()).unique());
         listing.vouched.retain(|chain| !chain.iter().any(|key| unsure.contains(key)));
         let (left, first) =
             (room.saturating_sub(keys.len() + listing.names()), HashSet::<_>::from_iter(&keys));

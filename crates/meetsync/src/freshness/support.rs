@@ -59,7 +59,7 @@ impl AnswerContext<'_> {
         };
         let support = self.unless_called_revoked(grant, support)?;
         let support = self.with_independent_witness(grant, self.with_chain_shown(&grant.id, support)?)?;
-        let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
+        let awaited = self.awaited_revocation_on(grant)?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }
 
@@ -215,16 +215,18 @@ impl AnswerContext<'_> {
         in_force: Option<&InForce>,
         support: Support,
     ) -> Result<Support, NoAnswer> {
-        let view = self.trust.view();
-        let (Ok(_), Some(of_any)) = (&support, self.awaited(|fact| fact.may_revoke_admin(view, team))?)
-        else {
+        if support.is_err() || !self.awaits_any_revocation()? {
             return Ok(support);
+        }
+        let Some(rosters) = self.deciding_rosters(team, in_force)? else {
+            return Ok(self
+                .awaited(|fact| fact.may_revoke_admin(self.trust.view(), team))?
+                .map_or(support, Err));
         };
-        let Some(rosters) = self.deciding_rosters(team, in_force)? else { return Ok(Err(of_any)) };
         for roster in rosters {
             if let Some(via) = roster.fact.via()
                 && let Some(grant) = self.trust.grant(&via, &roster.fact.author())?
-                && let Some(why) = self.awaited(|fact| fact.may_revoke(view, &grant))?
+                && let Some(why) = self.awaited_revocation_on(&grant)?
             {
                 return Ok(Err(why));
             }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meetsync::fact::Role;
 use meetsync::meeting::wire::{Ask, Estimator, Message, WireSpan};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::{Device, Error, Outcome, Platform, Settings, Side, Staleness};
 use meetsync_testkit::link::{both_ways, meet, sessions};
-use meetsync_testkit::network::{maintain, settings};
+use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, scope};
 
 use crate::by_hand::Call;
@@ -90,6 +91,39 @@ fn only_a_whole_witness_ends_the_wait_and_a_restart_does_not() {
     let phone = scene.restart(phone);
     assert!(!scene.answers_after(&phone, &scene.driver) && scene.answers_after(&phone, &scene.depot));
     assert!(scene.answers_after(&scene.restart(phone), &scene.driver));
+}
+
+/// The peers lie in two teams of one coordinator, or there is one whose second sponsor comes only afterwards.
+#[test]
+fn the_revocation_of_a_leaver_ends_no_wait_for_peers_that_stay_trusted() {
+    for is_deputy_first in [true, false] {
+        let (scene, phone) = Scene::with_phone();
+        let net = &scene.net;
+        let leaver =
+            net.coordinators.iter().find(|it| net.teams[20][0].subtree().contains(&it.key())).unwrap();
+        let mut peers =
+            net.teams.iter().map(|team| &team[1]).filter(|it| it.subtree().contains(&leaver.key()));
+        let peers = Vec::from_iter(peers.by_ref().take(if is_deputy_first { 2 } else { 1 }));
+        let again =
+            Vec::from_iter(peers.iter().map(|it| net.enroll_again(&net.root, it, Role::Device).enrollment()));
+        give(&phone, if is_deputy_first { &again } else { &[] });
+        peers.iter().for_each(|peer| scene.ask(&mut Call::new(peer, Side::Listener, &phone)));
+        give(&scene.driver, &again);
+        assert!(!scene.answers_after(&phone, &scene.driver));
+        give(&phone, &[net.revoke(&net.root, leaver)]);
+        assert!(!scene.answers_after(&phone, &scene.driver), "the wait has ended");
+        assert!(scene.answers_after(&phone, &scene.depot));
+    }
+}
+
+#[test]
+fn the_revocation_of_a_thief_with_two_sponsors_ends_the_wait() {
+    let (scene, phone) = Scene::with_phone();
+    let (net, thief) = (&scene.net, &scene.net.teams[4][1]);
+    give(&phone, &[net.enroll_again(&net.root, thief, Role::Device).enrollment()]);
+    scene.ask(&mut scene.call(&phone));
+    give(&phone, &[net.revoke(&net.teams[4][0], thief)]);
+    assert!(scene.answers_after(&phone, &scene.driver));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::wire::{List, Message, SponsorDigest};
-use meetsync::{Device, Outcome, Side};
+use meetsync::meeting::wire::{List, Message, NewsMessage, SponsorDigest};
+use meetsync::{Device, Outcome, Side, Staleness};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -105,6 +105,19 @@ fn a_reported_key_gets_no_yes_through_a_second_sponsor_above_it() {
             assert!(says_yes(&gate, &deputy) && net.teams.iter().flatten().all(|it| says_yes(&gate, it)));
         });
     }
+}
+
+#[test]
+fn a_named_key_stays_reported_when_only_its_first_chain_is_cut_off() {
+    let net = Network::new();
+    let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+    let gate = gate_with(&net, &[net.enroll_again(&net.root, tablet, Role::Device).enrollment()]);
+    let name = *tablet.key().0.first_chunk().unwrap();
+    tell(admin, &gate, vec![vec![Message::News(NewsMessage::RevokedBelow(List(vec![name])))]]);
+    give(&gate, &[net.depose(0)]);
+    assert_no_yes(&gate, tablet);
+    let why = Staleness::NotAgreed { subtree: Some(tablet.key()) };
+    assert_eq!(gate.status().unwrap().partly_stale, Some(why));
 }
 
 #[test]

@@ -8,4 +8,5 @@ pub mod late_enrollment;
 pub mod midway;
 pub mod refused;
 pub mod revoked_in;
+mod second_sponsors;
 pub mod without_secret;
