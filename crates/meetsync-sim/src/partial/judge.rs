@@ -203,6 +203,16 @@ impl Fleet {
                 let Some(roster) = fact.as_roster().filter(|_| !phone.keeps_fact(&held, fact)) else {
                     return false;
                 };
+                // Or while the highest version is in conflict. What is cut off now may have been live then, or not.
+                let earlier = arrivals.iter().take_while(|it| it.id() != fact.id());
+                let of_team = |it| Fact::as_roster(it).filter(|it| it.team == roster.team);
+                let top =
+                    earlier.clone().filter(|it| held.is_live(it)).filter_map(of_team).map(|it| it.version);
+                let (top, earlier) = (top.max(), earlier.filter_map(of_team).collect_vec());
+                let mut rivals = earlier.iter().array_combinations().filter(|[a, b]| a.version == b.version);
+                if rivals.any(|[a, b]| a != b && Some(a.version) >= top && a.version > roster.version) {
+                    return false;
+                }
                 highest.insert((held.chain(fact).collect_vec(), &roster.team), roster.version)
                     > Some(roster.version)
             });
