@@ -36,6 +36,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use checks::{Check, Violation};
 use fleet::Damage;
+pub use partial::HeadBounds;
 use recorder::{Counts, Recorder};
 
 /// What one seed came to.
@@ -58,7 +59,11 @@ pub fn run_with(seed: u64, damage: Damage, trace: bool) -> Run {
 
 /// Runs one seed of the fleet with new and partial devices.
 pub fn run_partial(seed: u64, trace: bool) -> Run {
-    record(trace, |recorder| partial::run(seed, recorder))
+    run_partial_with(seed, HeadBounds::Usual, trace)
+}
+
+pub fn run_partial_with(seed: u64, head_bounds: HeadBounds, trace: bool) -> Run {
+    record(trace, |recorder| partial::run(seed, head_bounds, recorder))
 }
 
 fn record(trace: bool, play: impl FnOnce(&Recorder) -> checks::Checked) -> Run {

@@ -8,8 +8,8 @@ use meetsync::{Caps, Error, Fault, Report, Staleness};
 use meetsync_testkit::model::Grant;
 use meetsync_testkit::{Member, Model, scope};
 
-use super::Fleet;
 use super::phone::Phone;
+use super::{Fleet, HeadBounds};
 use crate::checks::Checked;
 use crate::contract::{Breach, Promise};
 use crate::question::{Question, Reply};
@@ -32,6 +32,9 @@ impl Fleet {
     pub(super) fn question(&self, index: usize) -> Checked {
         let phone = &self.phones[index];
         let (Some(device), Some(status)) = (&phone.device, phone.status()) else { return Ok(()) };
+        if self.head_bounds == HeadBounds::ShortLists {
+            return Ok(());
+        }
         let Some(held) = status.stale.is_none().then(|| phone.held()).flatten() else { return Ok(()) };
         let (whole, unseen) = self.with_whole_set(phone, &held)?;
         let rosters = TEAMS.map(scope).map(|team| (whole.roster(&team), team));

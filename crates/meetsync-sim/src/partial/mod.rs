@@ -5,6 +5,7 @@
 //! this set would change, however little of it the device holds.
 
 mod events;
+mod heads;
 mod judge;
 mod phone;
 
@@ -18,6 +19,7 @@ use crate::machine::{one_in, pick, up_to_bits};
 use crate::recorder::Recorder;
 use crate::world::genesis::{GENESIS, model_of};
 use crate::world::{Generator, Registry};
+pub use heads::HeadBounds;
 use phone::Phone;
 
 /// The first devices are roots, are whole, and never lose their past.
@@ -39,6 +41,7 @@ struct Fleet {
     flooders: Vec<Key>,
     /// To any device, whatever became of them.
     handed_in: Vec<Fact>,
+    head_bounds: HeadBounds,
 }
 
 struct Link {
@@ -46,8 +49,8 @@ struct Link {
     sessions: [Session; 2],
 }
 
-pub fn run(seed: u64, recorder: &Recorder) -> Checked {
-    let mut fleet = Fleet::new(seed, recorder);
+pub fn run(seed: u64, head_bounds: HeadBounds, recorder: &Recorder) -> Checked {
+    let mut fleet = Fleet::new(seed, head_bounds, recorder);
     for _ in 0..fleet.rng.u8(2..5) {
         let events = events::draw_mix(&mut fleet.rng);
         for _ in 0..fleet.rng.u8(10..70) {
@@ -62,7 +65,7 @@ pub fn run(seed: u64, recorder: &Recorder) -> Checked {
 }
 
 impl Fleet {
-    fn new(seed: u64, recorder: &Recorder) -> Self {
+    fn new(seed: u64, head_bounds: HeadBounds, recorder: &Recorder) -> Self {
         let (mut rng, time) = (Rng::with_seed(seed), VirtualClock::default());
         let mut members = GENESIS.members[..14].to_vec();
         rng.shuffle(&mut members[DEPOTS..]);
@@ -80,6 +83,7 @@ impl Fleet {
         if seed % 2 == 1 {
             caps.heads_per_page = 1 + seed as usize / 2 % 3;
         }
+        head_bounds.shrink(&mut caps, seed);
         let generator = Generator::new(rng.fork(), Registry::default());
         let mut phones = Vec::new();
         for (index, member) in members.into_iter().enumerate() {
@@ -116,6 +120,7 @@ impl Fleet {
             rounds: vec![model_of([])],
             flooders,
             handed_in,
+            head_bounds,
         }
     }
 
@@ -198,11 +203,13 @@ impl Fleet {
     /// Says whether all that both keep was reconciled, but for floods.
     fn meet_to_the_end(&mut self, mut ends: [usize; 2]) -> Checked<bool> {
         self.rng.shuffle(&mut ends);
+        let before = ends.map(|end| self.phones[end].held());
         let Some(mut link) = self.link(ends) else { return Ok(false) };
         let steps = (0..MAX_STEPS).take_while(|_| self.step(&mut link)).count();
         self.check_ended(ends, steps < MAX_STEPS && link.sessions.iter().all(Session::is_over))?;
         let reports = link.sessions.map(Session::finish);
         self.check_reports(ends, &reports)?;
+        self.check_heads_covered(ends, &before, &reports)?;
         ends.into_iter().for_each(|end| self.phones[end].maintain());
         Ok(reports.iter().all(|report| matches!(report.outcome, Outcome::Complete | Outcome::Partial)))
     }
@@ -238,7 +245,7 @@ impl Fleet {
         }
         let whole = self.phones[0].held().expect("the depot's disk works");
         // Nobody meets a depot that is revoked.
-        if whole.is_trusted(self.phones[0].member.key()) {
+        if whole.is_trusted(self.phones[0].member.key()) && self.head_bounds != HeadBounds::ShortLists {
             self.rounds.push(whole);
             agreed.push(0);
             for index in present {

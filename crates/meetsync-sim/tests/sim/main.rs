@@ -1,6 +1,7 @@
 mod floods;
 mod found;
 mod fuzzing;
+mod head_bounds;
 mod open_bugs;
 mod open_seeds;
 mod seeds;

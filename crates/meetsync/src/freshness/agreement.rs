@@ -58,9 +58,17 @@ pub struct CoveredHeads {
     spans: Spans,
     /// The hashes of the teams that are excepted, in order. A collision only costs a refusal.
     lacking: Vec<[u8; 8]>,
-    /// Where it has had all that the witness lists, vouched for or not. Only catching up on heads asks.
     #[serde(skip)]
-    pub(crate) had: Spans,
+    pub(crate) had: HeadsHad,
+}
+
+/// What a meeting has brought of a witness's heads, with no team excepted. No answer rests on it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HeadsHad {
+    /// Where it has brought them all, both sides list them, and there was room.
+    pub spans: Spans,
+    /// Whether nothing is left that a further meeting would bring.
+    pub is_all_in_reach: bool,
 }
 
 impl Agreement {
@@ -83,7 +91,7 @@ impl CoveredHeads {
         spans: Spans,
         lacking: Vec<&Scope>,
         unlisted: &[Subtree],
-        had: Spans,
+        had: HeadsHad,
     ) -> Self {
         let lacking = lacking.into_iter().map(team_hash).sorted().dedup().collect();
         Self { spans, lacking, had }.without(caps, unlisted)
@@ -93,6 +101,10 @@ impl CoveredHeads {
         subtrees.iter().for_each(|subtree| self.spans.remove(Tier::Rest.subtree(subtree)));
         cap_spans(&mut self.spans, caps.kept_spans, caps.kept_span_bytes);
         self
+    }
+
+    pub(super) fn overlaps(&self, subtrees: &[Subtree]) -> bool {
+        subtrees.iter().any(|subtree| self.spans.overlaps(&Tier::Rest.subtree(subtree)))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -42,7 +42,7 @@ pub(crate) struct Agreements {
     pub uncompared: super::Uncompared,
     /// The meetings that have called for heads first, since an agreement last reached nearly all teams.
     tries_for_heads: u32,
-    /// While a partial store catches up on heads: where it has had a witness's.
+    /// While a partial store is behind on heads: where it has had a witness's since.
     heads_had: Arc<(Generation, Spans)>,
 }
 
@@ -128,20 +128,34 @@ impl Agreements {
         );
     }
 
-    /// Adds where a meeting has brought all of a witness's heads, and returns whether that is now so everywhere. A weak link
-    /// takes many meetings for it.
-    pub fn add_heads_had(&mut self, generation: Generation, had: &Spans) -> bool {
+    /// Adds where a meeting has brought all of a witness's heads, and returns all such spans. A weak link takes many
+    /// meetings to catch up on heads.
+    pub fn add_heads_had(&mut self, generation: Generation, had: &Spans) -> Spans {
         let (of, all) = Arc::make_mut(&mut self.heads_had);
         if std::mem::replace(of, generation) != generation {
             all.clear();
         }
         all.extend(had.iter().cloned());
+        let uncapped = all.clone();
         cap_spans(all, self.caps.kept_spans, self.caps.kept_span_bytes);
-        let has_all = all.gaps(&Tier::Rest.span()).next().is_none();
-        if has_all {
-            all.clear();
+        uncapped
+    }
+
+    /// Forgets those spans, once they have served.
+    pub fn forget_heads_had(&mut self) {
+        self.heads_had = Arc::default();
+    }
+
+    /// Records that heads in `subtrees` pass this device by, so that nothing rests on earlier ones there.
+    pub fn note_heads_missed(&mut self, subtrees: &[Subtree]) {
+        for subtree in subtrees {
+            Arc::make_mut(&mut self.heads_had).1.remove(Tier::Rest.subtree(subtree));
         }
-        has_all
+        let (caps, has_any) = (self.caps, |it: &Agreement| it.heads.overlaps(subtrees));
+        let narrow = |it: &mut Agreement| it.heads = std::mem::take(&mut it.heads).without(&caps, subtrees);
+        let affected = Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| has_any(agreement));
+        affected.map(Arc::make_mut).for_each(narrow);
+        self.team_agreements.withdraw(&[address::everything()], has_any, narrow);
     }
 
     /// For one question about `scopes`: the same, with their team agreements among the others. `None` if there are none.

@@ -26,10 +26,12 @@ impl Agreement {
 }
 
 impl AnswerContext<'_> {
-    /// Below a conflict the device may lack any version. A revocation can uncover one at any time.
+    /// Below a conflict the device may lack any version. A revocation can uncover one at any time. And a partial device
+    /// gets no heads that its own list has no steps for.
     pub(super) fn can_rest_on_heads(&self, team: &Scope) -> Result<bool, NoAnswer> {
         let trust = &self.trust;
         Ok(trust.highest_version(team)? == trust.apparent_roster(team)?.map(|it| it.version)
+            && !(trust.view().keep().is_some() && trust.is_too_large_to_list(team)?)
             && trust.admins_of(team, trust.view().caps().team_admins)?.is_some())
     }
 

@@ -32,6 +32,7 @@ use std::time::Duration;
 use crate::fact::{Date, Key};
 use crate::ingest::LedgerView;
 use crate::store::{StoreError, Subtree};
+pub(crate) use agreement::HeadsHad;
 pub use agreement::{Agreement, CoveredHeads};
 pub(crate) use agreements::Agreements;
 pub use answers::Answer;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use super::Agreement;
 use crate::fact::Scope;
 use crate::store::Subtree;
-use crate::store::address::Tier;
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Uncompared {
@@ -32,7 +31,7 @@ impl Uncompared {
 
     /// Whether `agreement` has brought all the heads of a later whole witness, or comes a `period` later.
     pub fn is_ended_by(&self, agreement: &Agreement, period: Duration) -> bool {
-        let has_all_heads = agreement.heads.had.gaps(&Tier::Rest.span()).next().is_none();
+        let has_all_heads = agreement.heads.had.is_all_in_reach;
         let is_from_whole = agreement.witness_keep.is_none() && has_all_heads && self.is_before(agreement);
         is_from_whole || self.last_heard.is_some_and(|at| agreement.as_of.saturating_sub(at) >= period)
     }

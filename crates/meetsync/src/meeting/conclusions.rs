@@ -35,6 +35,7 @@ impl Exchange {
         let is_reconciled = matches!(obstacle, None | Some(Obstacle::KeepsLess | Obstacle::PeerKeepsLess));
         let (obstacle, exception) = match remainder {
             _ if !is_reconciled => (obstacle, ""),
+            _ if self.heads().is_note_unsaved => (Some(Obstacle::Disk), ""),
             Remainder { open, .. } if !open.is_empty() => (Some(Obstacle::RostersLeft), ""),
             Remainder { out_of_reach, .. } if !out_of_reach.is_empty() => (
                 obstacle,

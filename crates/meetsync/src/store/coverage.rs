@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
-use super::{Result, Store, StoreError, Subtree, View};
+use super::{ManifestCache, Result, Store, StoreError, Subtree, SubtreeSet, View};
 use crate::fact::{FactId, Scope};
 use crate::platform::Disk;
 
@@ -20,10 +20,45 @@ pub struct Coverage {
     /// manifest.
     #[serde(skip)]
     pub has_all_heads: bool,
-    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`). It is
-    /// written last.
+    /// The subtrees that this excepts. `None` if an earlier release has written it, which knew of none.
+    #[serde(skip)]
+    pub behind_on_heads: Option<SubtreeSet>,
+    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`).
     #[serde(skip)]
     pub uncompared_peers: Option<Subtree>,
+}
+
+impl Coverage {
+    /// In place of `uncompared_peers`: a length that no chain has, so that an earlier release reads none, and stops there.
+    const NO_PEERS: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
+
+    /// Writes the fields that follow the rest of the manifest. An earlier release would vouch for the heads of all
+    /// subtrees or none, so it gets the flag only while the store is behind in none.
+    pub(super) fn write_last(&self, bytes: Vec<u8>) -> postcard::Result<Vec<u8>> {
+        let behind = self.behind_on_heads.as_ref().filter(|_| self.has_all_heads);
+        let has_all = self.has_all_heads && behind.is_none_or(|behind| behind.is_empty());
+        let bytes = match (&self.uncompared_peers, behind) {
+            (Some(peers), _) => postcard::to_extend(&(has_all, peers), bytes)?,
+            (None, Some(_)) => postcard::to_extend(&(has_all, Self::NO_PEERS), bytes)?,
+            (None, None) => bytes.into_iter().chain(has_all.then_some(1)).collect(),
+        };
+        match behind {
+            Some(behind) => postcard::to_extend(behind, bytes),
+            None => Ok(bytes),
+        }
+    }
+
+    pub(super) fn read_last(&mut self, bytes: &[u8]) {
+        let (has_all, rest): (bool, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
+        let (peers, rest) = match rest.strip_prefix(&Self::NO_PEERS) {
+            Some(rest) => (None, rest),
+            None => {
+                postcard::take_from_bytes(rest).map_or((None, &[][..]), |(peers, rest)| (Some(peers), rest))
+            }
+        };
+        (self.uncompared_peers, self.behind_on_heads) = (peers, postcard::from_bytes(rest).ok());
+        self.has_all_heads = has_all || self.behind_on_heads.is_some();
+    }
 }
 
 /// The scopes that a **partial** store keeps, beside all admins and devices. They are sorted, and none holds another.
@@ -81,6 +116,10 @@ impl Manifest {
     }
 }
 
+fn behind(has_caught_up: bool, excepted: &Option<SubtreeSet>) -> SubtreeSet {
+    if has_caught_up { excepted.clone().unwrap_or_default() } else { SubtreeSet::everything() }
+}
+
 impl View {
     /// `None` if the store is whole.
     pub fn keep(&self) -> Option<&Keep> {
@@ -109,14 +148,54 @@ impl Store {
         !manifest.caught_up && manifest.unconfirmed_branch.as_ref().is_some_and(|keys| keys.is_empty())
     }
 
-    /// Whether it is whole, or has caught up on the heads of the other scopes too.
+    /// Whether it is whole, or has caught up on the heads of the other scopes too, but for [`Self::behind_on_heads`].
     pub fn has_all_heads(&self) -> bool {
+        !self.behind_on_heads().holds(&Subtree::default())
+    }
+
+    /// The subtrees for whose heads it is no witness (`meeting/heads/behind.rs`).
+    pub(crate) fn behind_on_heads(&self) -> SubtreeSet {
         let manifest = self.manifest_cache.read();
-        self.keep().is_none() || (manifest.caught_up && manifest.has_all_heads)
+        match self.keep() {
+            None => SubtreeSet::default(),
+            Some(_) => behind(manifest.caught_up && manifest.has_all_heads, &manifest.behind_on_heads),
+        }
+    }
+
+    /// False from an upgrade until the next [`Self::fall_behind_on_heads`].
+    pub(crate) fn knows_where_behind(&self) -> bool {
+        self.manifest_cache.read().behind_on_heads.is_some() || self.keep().is_none() || !self.has_all_heads()
+    }
+
+    /// Adds to them. That holds in memory even if the disk fails, and the next write of the manifest then saves it. A
+    /// compaction is one.
+    pub(crate) fn fall_behind_on_heads(&self, subtrees: &[Subtree]) -> Result<()> {
+        let (known, is_unsaved) = (self.behind_on_heads(), self.manifest_cache.read().is_behind_unsaved);
+        if !is_unsaved && self.knows_where_behind() && subtrees.iter().all(|subtree| known.holds(subtree)) {
+            return Ok(());
+        }
+        let mut manifest = self.manifest.lock();
+        let all = manifest.coverage.behind_on_heads.get_or_insert_default();
+        subtrees.iter().for_each(|subtree| drop(all.insert(subtree, self.caps().unlisted_subtrees)));
+        *self.manifest_cache.write() =
+            ManifestCache { is_behind_unsaved: true, ..ManifestCache::of(&manifest) };
+        manifest.write(&*self.disk)?;
+        self.manifest_cache.write().is_behind_unsaved = false;
+        Ok(())
+    }
+
+    /// Replaces them by `rest`, unless they are no longer as `before`.
+    pub(crate) fn catch_up_on_heads(&self, view: &View, before: &SubtreeSet, rest: SubtreeSet) -> Result<()> {
+        self.update_manifest(view, |manifest| {
+            let (is_caught_up, coverage) = (manifest.caught_up, &mut manifest.coverage);
+            if is_caught_up && behind(coverage.has_all_heads, &coverage.behind_on_heads) == *before {
+                (coverage.has_all_heads, coverage.behind_on_heads) = (true, Some(rest));
+            }
+        })
     }
 
     pub fn mark_has_all_heads(&self, view: &View) -> Result<()> {
-        self.update_manifest(view, |manifest| manifest.coverage.has_all_heads = manifest.caught_up)
+        self.catch_up_on_heads(view, &self.behind_on_heads(), SubtreeSet::default())
     }
 
     pub(crate) fn uncompared_peers(&self) -> Option<Subtree> {

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::fact::Key;
 use crate::fact::subtree::Subtree;
@@ -64,10 +65,14 @@ pub(crate) fn in_fair_order_by_key<T>(
 
 /// A capped union of subtrees that never shrinks. When it has too many entries, some are replaced by one
 /// subtree that contains them.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SubtreeSet(Vec<Subtree>);
 
 impl SubtreeSet {
+    pub fn everything() -> Self {
+        Self(vec![Subtree::default()])
+    }
+
     /// Returns the entries that are new.
     pub fn insert(&mut self, subtree: &Subtree, cap: usize) -> Vec<Subtree> {
         if self.holds(subtree) {

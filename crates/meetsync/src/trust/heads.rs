@@ -1,28 +1,39 @@
 //! Lists the heads of all live chains, with a bounded amount of work.
 //!
-//! One stolen admin can invent any number of teams and of further admins. So the walk goes down the tree of admins, always
-//! reads next where the least of an even share has been used, and names the subtrees that it has no steps left for.
+//! One stolen admin can invent any number of teams and of further admins. So the walk goes down the tree of admins, shares
+//! its steps fairly among the subtrees (`fair_walk`), and names the subtrees that it has no steps left for.
 //! What it has read of each admin is kept until she signs again, so a later walk reads only what has changed.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+mod fair_walk;
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::Trust;
 use super::memo::LogPoint;
 use crate::fact::{Key, Scope};
 use crate::store::{Position, Result, RosterHead, Subtree, SubtreeSet, Topic};
+use fair_walk::{Reading, Siblings, Waiting};
 
 /// No setting makes a list longer than this.
 pub(crate) const MAX_LISTED_HEADS: usize = 1 << 16;
-/// An admin is first read up to this many heads and enrollments of admins, and then up to this many times as many.
-const FIRST_READ: usize = 2;
-const GROWTH: usize = 4;
+/// In one turn an admin gets this many steps, or this part of those that she has had.
+const LEAST_STEPS: usize = 4;
+const STEPS_PART: usize = 4;
+/// The store is asked for up to this many times as many, so that her next turns need no read.
+const READ_AHEAD: usize = 4;
 /// An unread admin's sample exceeds her steps by this part, so that it stays too large if a few steps are freed.
 const SAMPLE_SLACK_PART: usize = 4;
+/// With more, the samples might not fit. An admin's enrollment takes a step, which pays for her sample's last head.
+const MOST_STEPS: usize = MAX_LISTED_HEADS / (SAMPLE_SLACK_PART + 2) * SAMPLE_SLACK_PART;
 const READS_PER_PAUSE: usize = 256;
+/// A thread that waits for another's list pauses this often, since that one may need its turn on the processor.
+const WAIT_PER_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(crate) struct HeadList {
@@ -56,7 +67,12 @@ pub(crate) struct ListedHead {
 }
 
 /// What the last walk has read, by admin.
-pub(super) type ReadAdmins = HashMap<Subtree, Arc<Signed>>;
+#[derive(Default)]
+pub(super) struct ReadAdmins {
+    signed: HashMap<Subtree, Arc<Signed>>,
+    /// Held by the one thread that makes a list. Each walk hands it on to the next.
+    listing: Arc<Mutex<()>>,
+}
 
 /// What one admin has signed.
 pub(super) enum Signed {
@@ -67,18 +83,6 @@ pub(super) enum Signed {
         admins: Vec<Key>,
         as_of: LogPoint,
     },
-}
-
-/// An admin that waits to be read.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Waiting {
-    /// The least goes first.
-    rank: u64,
-    admin: Subtree,
-    /// Her even share is one part in so many.
-    parts: u64,
-    /// She has signed more than this, and that many steps are spent already.
-    spent: usize,
 }
 
 impl HeadList {
@@ -98,9 +102,10 @@ impl ListedHead {
     }
 }
 
-impl Waiting {
-    fn new(admin: Subtree, parts: u64, spent: usize) -> Reverse<Self> {
-        Reverse(Self { rank: parts.saturating_mul(spent.max(1) as u64), admin, parts, spent })
+impl Signed {
+    /// How many steps it takes, if that is known.
+    fn steps(&self) -> Option<usize> {
+        if let Self::All { heads, admins, .. } = self { Some(heads.len() + admins.len()) } else { None }
     }
 }
 
@@ -116,10 +121,26 @@ impl Trust<'_> {
         self.earlier_heads().is_some()
     }
 
+    /// Whether the last list has left out an admin of `team`. It makes no new list.
+    pub(crate) fn is_too_large_to_list(&self, team: &Scope) -> Result<bool> {
+        let last = self.memos.all_heads.lock().clone().filter(|all| !all.list.unlisted.is_empty());
+        let Some(all) = last else { return Ok(false) };
+        let mut admins = self.admins_of(team, self.view.caps().team_admins)?.unwrap_or_default();
+        admins.extend(self.roots().iter().map(|root| Subtree::from_iter([*root])));
+        Ok(admins.iter().any(|admin| all.list.unlisted.holds(admin)))
+    }
+
+    /// Concurrent callers share one list, since each would take megabytes that no meeting's budget counts.
     pub(crate) fn all_heads(&self, pause: &dyn Fn()) -> Result<Arc<AllHeads>> {
-        if let Some(known) = self.all_heads_at_hand() {
-            return Ok(known);
-        }
+        let listing = self.memos.heads.lock().listing.clone();
+        let _listing = loop {
+            let listing = listing.try_lock_for(WAIT_PER_PAUSE);
+            match (self.all_heads_at_hand(), listing) {
+                (Some(known), _) => return Ok(known),
+                (None, Some(listing)) => break listing,
+                (None, None) => pause(),
+            }
+        };
         let updated =
             self.earlier_heads().map(|earlier| self.with_later_rosters(&earlier, pause)).transpose()?;
         let all = Arc::new(updated.flatten().map_or_else(|| self.walk_with_samples(pause), Ok)?);
@@ -161,8 +182,8 @@ impl Trust<'_> {
     fn walk_with_samples(&self, pause: &dyn Fn()) -> Result<AllHeads> {
         let (mut list, before) = (self.heads(pause)?, self.memos.all_heads.lock().clone());
         let mut samples = HashMap::new();
-        for Waiting { admin, parts, spent, .. } in std::mem::take(&mut list.unread) {
-            let count = (spent + spent / SAMPLE_SLACK_PART + 1).min(MAX_LISTED_HEADS - list.heads.len());
+        for Waiting { admin, parts, spent } in std::mem::take(&mut list.unread) {
+            let count = spent + spent / SAMPLE_SLACK_PART + 1;
             let known = before.as_ref().and_then(|all| Some((all.samples.get(&admin)?, &all.walked_at)));
             let sample = match known {
                 Some((sample, as_of)) if sample.0 >= count && self.has_signed_nothing(&admin, as_of) => {
@@ -188,77 +209,81 @@ impl Trust<'_> {
     /// Calls `pause` now and then while it reads.
     pub(crate) fn heads(&self, pause: &dyn Fn()) -> Result<HeadList> {
         let (caps, before) = (self.view.caps(), self.memos.heads.lock().clone());
-        let (mut read, mut steps) = (ReadAdmins::new(), caps.listed_heads.min(MAX_LISTED_HEADS));
+        let (mut read, mut steps) = (HashMap::new(), caps.listed_heads.min(MOST_STEPS));
         let mut list = HeadList { heads: Vec::new(), unlisted: SubtreeSet::default(), unread: Vec::new() };
-        let mut queue = BinaryHeap::from_iter(self.live_below(&Subtree::default(), self.roots(), 1)?);
-        let mut visits = 0;
-        while let Some(Reverse(waiting)) = queue.pop() {
-            let (admin, parts, spent) = (waiting.admin.clone(), waiting.parts, waiting.spent);
+        let (mut queue, mut visits) =
+            (Siblings::new(self.live_below(&Subtree::default(), self.roots(), 1)?), 0);
+        while !queue.is_empty() {
+            steps -= queue.read_next(&mut |waiting| {
+                let Waiting { admin, parts, spent } = waiting;
+                if !list.unlisted.holds(admin) {
+                    let most = spent + (spent / STEPS_PART).max(LEAST_STEPS).min(steps);
+                    let (known, ahead) = (
+                        read.get(admin).or(before.signed.get(admin)),
+                        (most * READ_AHEAD).min(spent + steps),
+                    );
+                    let signed = self.signed_by(admin, most..=ahead, known, pause)?;
+                    read.insert(admin.clone(), signed.clone());
+                    if let (Signed::All { heads, admins, .. }, Some(all)) =
+                        (&*signed, signed.steps().filter(|all| *all <= most))
+                    {
+                        list.heads.extend(ranked(heads, *parts));
+                        return Ok(Reading::Finished(
+                            all.saturating_sub(*spent),
+                            self.live_below(admin, admins, *parts)?,
+                        ));
+                    } else if most > *spent {
+                        return Ok(Reading::Unfinished(most));
+                    }
+                    list.unlisted.insert(admin, caps.unlisted_subtrees);
+                }
+                // An admin who is not listed keeps no heads in memory.
+                if let Some(all) = read.get(admin).and_then(|signed| signed.steps()) {
+                    read.insert(admin.clone(), Arc::new(Signed::MoreThan(all - 1, LogPoint::of(&self.view))));
+                }
+                list.unread.push(waiting.clone());
+                Ok(Reading::Finished(0, Vec::new()))
+            })?;
             visits += 1;
             if visits % READS_PER_PAUSE == 0 {
                 pause();
             }
-            if list.unlisted.holds(&admin) {
-                list.unread.push(waiting);
-                continue;
-            }
-            let most = (spent * GROWTH).max(FIRST_READ).min(spent + steps);
-            let signed = self.signed_by(&admin, most, before.get(&admin), pause)?;
-            match &*signed {
-                Signed::All { heads, admins, .. } if heads.len() + admins.len() <= most => {
-                    steps -= (heads.len() + admins.len()).saturating_sub(spent);
-                    list.heads.extend(ranked(heads, parts));
-                    queue.extend(self.live_below(&admin, admins, parts)?);
-                }
-                _ if most == spent => {
-                    list.unlisted.insert(&admin, caps.unlisted_subtrees);
-                    list.unread.push(waiting);
-                }
-                _ => {
-                    steps -= most - spent;
-                    queue.push(Waiting::new(admin.clone(), parts, most));
-                }
-            }
-            // An admin who is not listed keeps no heads in memory.
-            if !list.unlisted.holds(&admin) || matches!(*signed, Signed::MoreThan(..)) {
-                read.insert(admin, signed);
-            } else {
-                read.remove(&admin);
-            }
         }
         if self.view.cache_point().is_some() {
-            *self.memos.heads.lock() = Arc::new(read);
+            *self.memos.heads.lock() = Arc::new(ReadAdmins { signed: read, listing: before.listing.clone() });
         }
         list.heads.sort_by(|a, b| a.head.chain.cmp(&b.head.chain));
         Ok(list)
     }
 
     /// Those of `keys` that are not revoked. They divide the share of their `sponsor`.
-    fn live_below(&self, sponsor: &Subtree, keys: &[Key], parts: u64) -> Result<Vec<Reverse<Waiting>>> {
+    fn live_below(&self, sponsor: &Subtree, keys: &[Key], parts: u64) -> Result<Vec<Waiting>> {
         let mut live = Vec::new();
         for key in keys.iter().unique() {
             live.extend((!self.is_revoked(key)?).then(|| sponsor.child(*key)));
         }
         let parts = parts.saturating_mul(live.len() as u64);
-        Ok(live.into_iter().map(|admin| Waiting::new(admin, parts, 0)).collect())
+        Ok(live.into_iter().map(|admin| Waiting { admin, parts, spent: 0 }).collect())
     }
 
-    /// Takes no more than about `most` steps, and none if what is `known` still holds.
+    /// Finds out whether she has signed more than the start of `steps`. That takes about as many as their end, and none
+    /// if what is `known` still holds.
     fn signed_by(
         &self,
         admin: &Subtree,
-        most: usize,
+        steps: RangeInclusive<usize>,
         known: Option<&Arc<Signed>>,
         pause: &dyn Fn(),
     ) -> Result<Arc<Signed>> {
         let (view, now) = (self.view(), LogPoint::of(self.view()));
         let is_current = |known: &&Arc<Signed>| match &***known {
-            Signed::MoreThan(least, as_of) => *least >= most && as_of.generation == now.generation,
-            Signed::All { as_of, .. } => self.has_signed_nothing(admin, as_of),
+            Signed::MoreThan(least, as_of) => least >= steps.start() && as_of.generation == now.generation,
+            Signed::All { as_of, .. } => *as_of == now || self.has_signed_nothing(admin, as_of),
         };
         if let Some(known) = known.filter(is_current) {
             return Ok(known.clone());
         }
+        let most = *steps.end();
         let teams = view.teams_signed_by(admin, most + 1)?;
         let admins = most.checked_sub(teams.len()).map(|left| view.admins_enrolled_by(admin, left));
         let Some(admins) = admins.transpose()?.flatten() else {

@@ -8,7 +8,8 @@ use crate::fact::{Fact, Key, Role};
 use crate::freshness::AnswerContext;
 use crate::ingest::is_warning;
 use crate::meeting::{Agreement, Hearsay, Past};
-use crate::store::Subtree;
+use crate::store::address::{self, Spans, Tier};
+use crate::store::{Subtree, SubtreeSet, View};
 use crate::trust::Trust;
 
 impl Device {
@@ -110,20 +111,27 @@ impl Device {
         Ok(self.0.ledger.mark_caught_up(trust, Some(unconfirmed_keys).filter(|keys| !keys.is_empty()))?)
     }
 
-    /// Makes a partial device a witness for the heads of all scopes, once it has received the heads of a witness that
+    /// Makes a partial device a witness for the heads of all scopes, wherever it has received those of a witness that
     /// lacks none.
     pub(super) fn catch_up_on_heads(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
-        let (store, had) = (self.store(), std::mem::take(&mut agreement.heads.had));
+        let (store, had) = (self.store(), std::mem::take(&mut agreement.heads.had).spans);
         if !store.is_caught_up() {
             // A store that has not caught up has its own rules for which witnesses count, and those rules ignore heads.
             agreement.heads = Default::default();
-        } else if !had.is_empty()
-            && store.is_confirmed()
-            && !store.has_all_heads()
-            && !is_warning(trust, &agreement.lacked_by_witness)?
-            && self.0.agreements.lock().add_heads_had(agreement.generation, &had)
+            return Ok(());
+        }
+        let behind = store.behind_on_heads();
+        if behind.is_empty()
+            || had.is_empty()
+            || !store.is_confirmed()
+            || is_warning(trust, &agreement.lacked_by_witness)?
         {
-            store.mark_has_all_heads(trust.view())?;
+            return Ok(());
+        }
+        let had = self.0.agreements.lock().add_heads_had(agreement.generation, &had);
+        if let Some(rest) = still_behind(trust.view(), &behind, &had)? {
+            self.0.agreements.lock().forget_heads_had();
+            store.catch_up_on_heads(trust.view(), &behind, rest)?;
         }
         Ok(())
     }
@@ -258,6 +266,25 @@ impl Device {
             _ => Ok(trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default()),
         }
     }
+}
+
+/// What is left of the subtrees `behind` outside the spans that the device has `had`, if that is less than all of them.
+fn still_behind(view: &View, behind: &SubtreeSet, had: &Spans) -> Result<Option<SubtreeSet>, Error> {
+    let mut rest = SubtreeSet::default();
+    for before in behind.iter() {
+        for gap in had.gaps(&Tier::Rest.subtree(before)).collect_vec() {
+            let around = address::subtree_around(&gap);
+            // It goes on collecting spans for as long as what is left reaches across regions.
+            let is_narrow = around.len() > 1 || gap == Tier::Rest.subtree(&around);
+            let subtree = if is_narrow { &around } else { before };
+            if view.first_revoked(subtree)?.is_none() {
+                rest.insert(subtree, view.caps().unlisted_subtrees);
+            }
+        }
+    }
+    // Widening for the cap must not let a peer add anything.
+    let is_less = rest.iter().all(|it| behind.holds(it)) && !behind.iter().all(|it| rest.holds(it));
+    Ok(is_less.then_some(rest))
 }
 
 /// The start of `keys`, down to the last key that `witness` has too. A key that comes back under a second sponsor does

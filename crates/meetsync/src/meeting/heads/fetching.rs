@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use super::offering::Offering;
+use super::paging::TEAM_DEPTH;
 use super::remainder::{Remainder, Signer, Signers, heads_of};
 use super::wire::{
     Entry, HeadsMessage, Index, MALFORMED, MAX_PAGE_HEADS, MAX_PAGES, NamedHead, Names, Wanted,
@@ -14,13 +15,13 @@ use super::wire::{
 use crate::Caps;
 use crate::fact::Scope;
 use crate::fact::limits::MAX_CHAIN;
-use crate::freshness::CoveredHeads;
+use crate::freshness::{CoveredHeads, HeadsHad};
 use crate::meeting::codec::List;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::meeting::progress::{MeetingProgress, span_bytes};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{self, Span, Spans, Tier};
-use crate::store::{Position, Subtree, Topic, View};
+use crate::store::{Position, Subtree, SubtreeSet, Topic, View};
 
 /// This many pages are asked for or on their way at a time. That keeps a radio busy, and a cut wastes few lists.
 const PAGES_AT_ONCE: usize = 3;
@@ -119,7 +120,14 @@ impl Fetching {
             let count = pages.len().max(1) as u64;
             unasked.sort_by_key(|(turn, page)| {
                 let place = usize::from(*page);
-                (is_sample[place], is_late[place].then_some(*turn), (first + u64::from(*page)) % count)
+                // Only a flood fills a page inside one team's subtree.
+                let is_narrow = address::subtree_around(&pages[place]).len() >= TEAM_DEPTH;
+                (
+                    is_sample[place],
+                    is_late[place].then_some(*turn),
+                    is_narrow,
+                    (first + u64::from(*page)) % count,
+                )
             });
         } else {
             unasked.sort();
@@ -326,12 +334,13 @@ impl Fetching {
             spans,
             lacking,
             &[&self.unlisted, full].concat(),
-            if self.is_lean {
-                self.remainder().open.gaps(&Tier::Rest.span()).collect()
-            } else {
-                Spans::default()
-            },
+            if self.is_lean { self.remainder().had() } else { HeadsHad::default() },
         )
+    }
+
+    /// Whether the peer leaves out a subtree that `own` does not.
+    pub fn is_any_unlisted_beyond(&self, own: &SubtreeSet) -> bool {
+        !self.unlisted.iter().all(|subtree| own.holds(subtree))
     }
 
     pub fn remainder(&self) -> Remainder {

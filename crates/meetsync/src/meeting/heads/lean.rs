@@ -3,8 +3,10 @@
 //! A partial device gets no other rosters of the scopes that it does not keep. So each of its meetings has this comparison,
 //! and waits for it. Two whole devices have it only if one of them cannot answer about all teams yet.
 
+use std::sync::Arc;
+
 use super::common::Common;
-use super::offering::unlisted;
+use super::offering::{named_unlisted, own_unlisted};
 use super::remainder::{Remainder, heads_of};
 use super::wire::{LeanMessage, Names, Summary};
 use crate::freshness::CoveredHeads;
@@ -12,6 +14,7 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::address::{Spans, Tier};
+use crate::trust::AllHeads;
 
 #[derive(Default)]
 pub enum Lean {
@@ -29,6 +32,7 @@ pub struct SameHeads {
     /// Those for which the peer vouches.
     pub covered: CoveredHeads,
     pub remainder: Remainder,
+    pub all: Arc<AllHeads>,
 }
 
 #[derive(Default)]
@@ -101,12 +105,14 @@ impl Lean {
 /// them again would hold up the first questions.
 fn summary_at_hand(host: &Host, parameters: &Parameters) -> Result<Option<(Summary, SameHeads)>> {
     let trust = host.ledger.trust()?;
-    let Some(all) = trust.all_heads_at_hand() else { return Ok(None) };
-    let unlisted = unlisted(host, &all.list)?;
+    let Some(all) = trust.all_heads_at_hand().filter(|_| host.ledger.store().knows_where_behind()) else {
+        return Ok(None);
+    };
+    let unlisted = named_unlisted(host, parameters, &own_unlisted(host, Some(&all.list))?);
     let fingerprint = Names::new(&parameters.salt).summary(&all.digest, &unlisted);
     let summary = Summary { fingerprint, vouches: parameters.vouches_for_all_heads(host, trust.view()) };
-    let spans = Spans::from_iter([Tier::Rest.span()]);
     let remainder = Remainder { open: Spans::default(), out_of_reach: heads_of(&unlisted) };
-    let covered = CoveredHeads::new(host.caps(), spans.clone(), Vec::new(), &unlisted, spans);
-    Ok(Some((summary, SameHeads { covered, remainder })))
+    let spans = Spans::from_iter([Tier::Rest.span()]);
+    let covered = CoveredHeads::new(host.caps(), spans, Vec::new(), &unlisted, remainder.had());
+    Ok(Some((summary, SameHeads { covered, remainder, all })))
 }

@@ -8,6 +8,7 @@
 //! partial device always compares them, and waits for that (`lean`). Unless very much differs, a sketch first finds the heads
 //! that both sides have (`common`). What such a meeting leaves is its `remainder`.
 
+mod behind;
 mod common;
 mod fetching;
 mod lean;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use common::Common;
 use fetching::Fetching;
 use lean::Lean;
-use offering::{Offering, unlisted};
+use offering::{Offering, own_unlisted};
 pub use remainder::Remainder;
 use wire::UNASKED_PAGES;
 pub use wire::{HeadsMessage, LEAN_NUMBER, LeanMessage, NUMBER, Wanted};
@@ -55,6 +56,10 @@ pub struct Heads {
     fetching: Option<Fetching>,
     /// The bytes of facts that had crossed when it began.
     began_at: Option<u64>,
+    /// Whether it has noted where it is behind, after the last head had come.
+    has_noted_end: bool,
+    /// The disk did not take such a note, so the meeting does not count as finished.
+    pub is_note_unsaved: bool,
 }
 
 impl Heads {
@@ -115,6 +120,7 @@ impl Heads {
     pub fn remainder(&self) -> Remainder {
         match (&self.lean, &self.fetching) {
             _ if !self.is_lean => Remainder::default(),
+            _ if self.is_note_unsaved => Remainder::everything(),
             (Lean::Needless | Lean::Unheard(_), _) => Remainder::default(),
             (Lean::Same(same), _) => same.remainder.clone(),
             (Lean::Comparing(it), Some(fetching)) if !it.is_unsound => fetching.remainder(),
@@ -185,10 +191,11 @@ impl Heads {
         let (offering, index) = match &mut self.lean {
             Lean::Comparing(it) => {
                 let common = it.common.take().ok_or(Failure::OUT_OF_TURN)?;
+                self.is_note_unsaved = !behind::note(host, Some(&common.all.list))?;
                 it.is_unsound = common.is_unsound;
                 it.unasked_pages = if common.is_found() { UNASKED_PAGES } else { 1 };
-                let (mut heads, unlisted) = (common.others(), unlisted(host, &common.all.list)?);
-                heads.retain(|it| self.is_lean || !unlisted.iter().any(|top| top.holds(&it.head.chain)));
+                let (mut heads, unlisted) = (common.others(), own_unlisted(host, Some(&common.all.list))?);
+                heads.retain(|it| self.is_lean || !unlisted.holds(&it.head.chain));
                 Offering::of(host, parameters, heads, unlisted)?
             }
             _ => Offering::new(host, parameters)?,
@@ -267,7 +274,11 @@ impl Heads {
             _ => {}
         }
         let Lean::Comparing(it) = &mut self.lean else {
-            return Ok(Vec::from_iter(self.lean.hear_first(host, parameters, message)?.map(Message::Lean)));
+            let reply = self.lean.hear_first(host, parameters, message)?;
+            if let Lean::Same(same) = &self.lean {
+                self.is_note_unsaved = !behind::note(host, Some(&same.all.list))?;
+            }
+            return Ok(Vec::from_iter(reply.map(Message::Lean)));
         };
         let reply = match (message, parameters.side, &mut it.common) {
             (LeanMessage::Estimate(theirs), Side::Dialer, None)
@@ -321,6 +332,26 @@ impl Heads {
         due.into_iter().map(Message::Heads).chain(done.map(|()| Message::Lean(LeanMessage::Done))).collect()
     }
 
+    /// To be called after [`Self::poll`]. The heads that have come may have filled a subtree, or be too many to list.
+    pub fn note_end(&mut self, host: &Host) -> Result<()> {
+        let (Lean::Comparing(it), Some(offering), Some(fetching)) =
+            (&self.lean, &self.offering, &self.fetching)
+        else {
+            return Ok(());
+        };
+        if !it.has_said_done
+            || host.ledger.store().keep().is_none()
+            || std::mem::replace(&mut self.has_noted_end, true)
+        {
+            return Ok(());
+        }
+        // A walk takes time, and no head has passed this device by unless the peer has left it out.
+        let is_due = fetching.is_any_unlisted_beyond(&offering.unlisted);
+        let all = is_due.then(|| host.ledger.trust()?.all_heads(&host.pause())).transpose()?;
+        self.is_note_unsaved = !behind::note(host, all.as_ref().map(|all| &all.list))?;
+        Ok(())
+    }
+
     pub fn have_begun(&self) -> bool {
         self.began_at.is_some()
     }
@@ -368,6 +399,7 @@ impl Heads {
     pub fn changes(&self) -> u64 {
         self.fetching.as_ref().map_or(0, |fetching| fetching.changes)
             + u64::from(matches!(self.lean, Lean::Same(_)))
+            + u64::from(self.has_noted_end)
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::behind::with_subtrees_behind;
 use super::paging::{self, PageLayout};
 use super::wire::{Entry, HeadsMessage, Index, MAX_PAGE_HEADS, MAX_PAGES, Names, Page, Wanted};
 use crate::fact::Scope;
@@ -11,7 +12,7 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::{Head, Outbox};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Tier};
-use crate::store::{Subtree, View};
+use crate::store::{Subtree, SubtreeSet, View};
 use crate::trust::{HeadList, ListedHead};
 
 const _: () = assert!(crate::trust::MAX_LISTED_HEADS <= MAX_PAGES * MAX_PAGE_HEADS);
@@ -20,7 +21,8 @@ pub struct Offering {
     pub names: Names,
     /// In order of address.
     heads: Vec<ListedHead>,
-    pub unlisted: Vec<Subtree>,
+    /// Without the subtrees in which this side is only behind, since it can catch up on those.
+    pub unlisted: SubtreeSet,
     pages: Vec<(Range<usize>, PageState)>,
     /// Heads have been queued since the peer was last told that none wait.
     pub is_serving: bool,
@@ -35,10 +37,11 @@ enum PageState {
 }
 
 impl Offering {
+    /// For a whole device that meets another.
     pub fn new(host: &Host, parameters: &Parameters) -> Result<(Self, Index)> {
         let mut list = host.ledger.trust()?.heads(&host.pause())?;
-        let unlisted = unlisted(host, &list)?;
-        list.heads.retain(|listed| !unlisted.iter().any(|top| top.holds(&listed.head.chain)));
+        let unlisted = own_unlisted(host, Some(&list))?;
+        list.heads.retain(|listed| !unlisted.holds(&listed.head.chain));
         Self::of(host, parameters, list.heads, unlisted)
     }
 
@@ -46,20 +49,21 @@ impl Offering {
         host: &Host,
         parameters: &Parameters,
         heads: Vec<ListedHead>,
-        unlisted: Vec<Subtree>,
+        unlisted: SubtreeSet,
     ) -> Result<(Self, Index)> {
+        let named = named_unlisted(host, parameters, &unlisted);
         let layout = paging::divide(host.caps(), &heads);
         let pages = layout.iter().map(|page| (page.heads.clone(), PageState::Offered)).collect();
         let offering = Self {
             names: Names::new(&parameters.salt),
             heads,
-            unlisted: unlisted.clone(),
+            unlisted,
             pages,
             is_serving: false,
             served_within_share: 0,
         };
         let vouches = parameters.vouches_for_all_heads(host, &host.view()?);
-        let index = Index { vouches, unlisted: List(unlisted), pages: offering.index(layout).collect() };
+        let index = Index { vouches, unlisted: List(named), pages: offering.index(layout).collect() };
         Ok((offering, index))
     }
 
@@ -137,12 +141,18 @@ impl Offering {
     }
 }
 
-/// The subtrees for whose heads this side is no witness.
-pub fn unlisted(host: &Host, list: &HeadList) -> Result<Vec<Subtree>> {
-    let mut unlisted = list.unlisted.clone();
+/// The subtrees that this side's `list` leaves out, or in which it has no room.
+pub fn own_unlisted(host: &Host, list: Option<&HeadList>) -> Result<SubtreeSet> {
+    let mut unlisted = list.map(|list| list.unlisted.clone()).unwrap_or_default();
     // A roster may have been declined there, and a peer that is behind holds too little to find that out itself.
     for full in host.ledger.without_room(&host.view()?)?.iter() {
         unlisted.insert(full, host.caps().unlisted_subtrees);
     }
-    Ok(if unlisted.len() <= MAX_NAMED_SUBTREES { unlisted.to_vec() } else { vec![Subtree::default()] })
+    Ok(unlisted)
+}
+
+/// All the subtrees for whose heads this side is no witness.
+pub fn named_unlisted(host: &Host, parameters: &Parameters, own: &SubtreeSet) -> Vec<Subtree> {
+    let all = with_subtrees_behind(host, parameters, own);
+    if all.len() <= MAX_NAMED_SUBTREES { all.to_vec() } else { vec![Subtree::default()] }
 }

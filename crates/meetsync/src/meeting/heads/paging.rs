@@ -16,7 +16,7 @@ use crate::store::address::{self, Address, Spans, Tier};
 use crate::trust::ListedHead;
 
 /// The length of a team admin's chain in most networks: a root, a coordinator and herself.
-const TEAM_DEPTH: usize = 3;
+pub const TEAM_DEPTH: usize = 3;
 
 pub struct PageLayout {
     /// Their places in the list.

@@ -2,8 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
+use itertools::Itertools;
+
 use super::wire::Names;
 use crate::fact::Scope;
+use crate::freshness::HeadsHad;
 use crate::store::address::{Spans, Tier};
 use crate::store::{Result, ScanControl, Subtree, View};
 
@@ -19,6 +22,12 @@ pub struct Remainder {
 impl Remainder {
     pub fn everything() -> Self {
         Self { open: Spans::from_iter([Tier::Rest.span()]), ..Self::default() }
+    }
+
+    pub fn had(&self) -> HeadsHad {
+        let closed = self.open.gaps(&Tier::Rest.span()).collect_vec();
+        let spans = closed.iter().flat_map(|span| self.out_of_reach.gaps(span)).collect();
+        HeadsHad { spans, is_all_in_reach: self.open.is_empty() }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A device that keeps only some scopes holds the heads of all others, and answers from them as a whole one would, or refuses.
 
+mod behind_on_heads;
 mod many_heads;
 
 use std::sync::Arc;

@@ -129,15 +129,13 @@ impl Theft {
         self.honest.iter().map(|(by, team)| by.roster(team.as_str(), version, &[by])).collect()
     }
 
-    fn phone(&self, place: usize) -> Device {
-        let home = self.net.enroll_key(
-            &self.net.root,
-            self.net.new_key(),
-            Role::Device,
-            format!("home/{place}").parse().unwrap(),
-            Default::default(),
-        );
-        caught_up(&self.net, &home, &["home"], &self.depot)
+    fn at_home(&self, place: usize) -> Member {
+        let (net, scope) = (&self.net, format!("home/{place}").parse().unwrap());
+        net.enroll_key(&net.root, net.new_key(), Role::Device, scope, Default::default())
+    }
+
+    fn phone(&self) -> Device {
+        caught_up(&self.net, &self.at_home(0), &["home"], &self.depot)
     }
 
     /// One roster each for so many teams below the thief's own, with long names and so many made-up members.
@@ -160,7 +158,7 @@ impl Theft {
 fn a_thiefs_teams_keep_no_other_regions_rosters_from_a_phone() {
     both_ways(|order| {
         let theft = Theft::new(1200);
-        let phone = theft.phone(0);
+        let phone = theft.phone();
         let changed = Vec::from_iter(theft.honest_rosters(2).into_iter().step_by(12));
         give(&theft.depot, &[theft.flood(1600, 0), changed.clone()].concat());
         reconcile(order([&phone, &theft.depot]));
@@ -174,7 +172,7 @@ fn a_thiefs_teams_keep_no_other_regions_rosters_from_a_phone() {
 fn no_honest_team_waits_behind_a_page_of_a_thiefs() {
     for count in [768, 1000] {
         let theft = Theft::new(100);
-        let phone = theft.phone(0);
+        let phone = theft.phone();
         give(&theft.depot, &theft.flood(count, 300));
         theft.net.clock.advance(settings().stale_after + Duration::from_secs(1));
         let meeting = theft.net.meet(&phone, &theft.depot, 3.0);
@@ -202,4 +200,21 @@ fn a_meeting_names_the_subtree_of_a_head_that_has_not_come() {
         assert!(count_held(&phone, &heads) < heads.len());
         assert_eq!((report.obstacle, &report.unsettled[..]), (Some(Obstacle::RostersLeft), &[by.key()][..]));
     });
+}
+
+#[test]
+fn a_flood_that_no_short_meeting_finishes_keeps_no_phone_from_being_a_witness_elsewhere() {
+    let theft = Theft::new(20);
+    let Theft { net, depot, .. } = &theft;
+    give(depot, &theft.flood(1500, 300));
+    let phones = [0, 1].map(|place| {
+        let phone =
+            Device::join(net.platform(), theft.at_home(place).identity(), keeping(&["home"])).unwrap();
+        (0..4).for_each(|_| assert_eq!(net.meet(&phone, depot, 3.0).reports[0].outcome, Outcome::Cut));
+        phone
+    });
+    net.clock.advance(settings().stale_after + Duration::from_secs(1));
+    meet(&phones[0], &phones[1]);
+    assert!(theft.versions(&phones[0]).iter().all(|it| *it == Some(1)));
+    assert!(phones[0].roster(&theft.thief.scope).is_err());
 }
