@@ -130,7 +130,9 @@ fn a_meeting_is_not_finished_while_the_disk_has_not_taken_where_the_phone_is_beh
 fn a_region_that_had_no_room_stays_refused_after_a_compaction() {
     let net = Network::new();
     let admins = Vec::from_iter((0..40).map(|it| net.admin(&net.coordinators[1], &format!("r1/x{it}"))));
-    let depot = net.device(&net.root, &Vec::from_iter(admins.iter().map(Member::enrollment)));
+    // With many pages, a phone does not even ask for those in which it has no room.
+    let paged = Settings { caps: Caps { heads_per_page: 2, ..settings().caps }, ..settings() };
+    let depot = net.device_with(&net.root, &Vec::from_iter(admins.iter().map(Member::enrollment)), paged);
     let mut small = keeping(&["r0"]);
     (small.allowances.region_bytes, small.caps.assumed_network_mb) = (1_000_000, 1);
     let phones = [1, 2].map(|place| Phone::join(&net, place, small.clone(), &depot));

@@ -1,9 +1,11 @@
 //! A phone gives a whole device's answer or refuses, however many heads differ, and whatever a thief adds to them.
 
+use std::sync::Barrier;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key, Role, Scope};
-use meetsync::{Caps, Device, Obstacle, Outcome, Settings};
+use meetsync::platform::work;
+use meetsync::{Caps, Device, Obstacle, Outcome, Settings, Side};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{Member, Network};
@@ -217,4 +219,39 @@ fn a_flood_that_no_short_meeting_finishes_keeps_no_phone_from_being_a_witness_el
     meet(&phones[0], &phones[1]);
     assert!(theft.versions(&phones[0]).iter().all(|it| *it == Some(1)));
     assert!(phones[0].roster(&theft.thief.scope).is_err());
+}
+
+/// The reads that one meeting costs the `depot`.
+fn reads_of_depot(phone: &Device, depot: &Device) -> u64 {
+    let (mut caller, mut called) = (phone.meet(Side::Dialer).unwrap(), depot.meet(Side::Listener).unwrap());
+    let mut reads = 0;
+    while !(caller.is_over() && called.is_over()) {
+        let flight = caller.transmit();
+        let before = work::so_far().reads;
+        flight.inspect(|bytes| called.receive(bytes));
+        let reply = called.transmit();
+        reads += work::so_far().reads - before;
+        reply.inspect(|bytes| caller.receive(bytes));
+    }
+    reads
+}
+
+#[test]
+fn callers_at_the_same_time_share_one_list_of_heads() {
+    let net = Network::new();
+    let admins = (0..2000).map(|it| net.admin(&net.coordinators[1], &format!("r1/x{it}")));
+    let facts = Vec::from_iter(admins.flat_map(|it| [it.enrollment(), net.roster(&it, 1, &[])]));
+    let depot = net.device(&net.root, &facts);
+    let phones = Vec::from_iter((1..6).map(|it| caught_up(&net, &net.teams[0][it], &["r0"], &depot)));
+    let reads_with = |phones: &[Device]| {
+        let news = [net.enroll(&net.coordinators[1], Role::Admin).enrollment()];
+        phones.iter().chain([&depot]).for_each(|device| give(device, &news));
+        let (depot, gate) = (&depot, &Barrier::new(phones.len()));
+        std::thread::scope(|scope| {
+            let call = |phone| scope.spawn(move || (gate.wait(), reads_of_depot(phone, depot)).1);
+            Vec::from_iter(phones.iter().map(call)).into_iter().map(|it| it.join().unwrap()).sum::<u64>()
+        })
+    };
+    let (all, one) = (reads_with(&phones), reads_with(&phones[..1]));
+    assert!(one > 2000 && all < 2 * one, "{all}, {one}");
 }
