@@ -969,6 +969,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11213](bug-11213-abandon-folder-leaves-no-second-copy.md) | `abandon-folder` leaves the device with no second copy | fixed. |
 | [11214](bug-11214-root-fills-an-ext4.md) | If a program of root fills an ext4, the ballast makes no room | open (stall) |
 | [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses revocations unnoticed | open (wrong yes) |
+| [11300](bug-11300-a-finished-meeting-leaves-heads-behind.md) | A finished meeting leaves heads behind | fixed. |
+| [11301](bug-11301-honest-teams-wait-behind-a-thiefs-page.md) | Honest teams wait behind a thief's page of heads | fixed. |
+| [11302](bug-11302-phones-vouch-where-heads-passed-them-by.md) | Phones vouch where heads have passed them by | fixed. |
+| [11303](bug-11303-a-flood-keeps-phones-from-being-witnesses.md) | A flood keeps new phones from being witnesses | fixed. |
+| [11304](bug-11304-a-thief-uses-up-the-list-of-heads.md) | One stolen admin uses up the list of heads | fixed. |
+| [11305](bug-11305-a-false-cure-in-a-network-too-large-to-list.md) | A refusal names a false cure in a network that is too large to list | fixed. |
+| [11306](bug-11306-each-caller-lists-all-heads-again.md) | Each concurrent caller makes a depot list all heads again | fixed. |
 | [11400](bug-11400-revoke-signs-although-its-preview-has-changed.md) | `revoke` signed although what it had shown had changed | fixed. |
 | [11401](bug-11401-join-leaves-a-new-subkey-trusted.md) | `join` left a subkey trusted that was enrolled while it asked | fixed. |
 | [11402](bug-11402-a-named-version-lets-removed-members-in.md) | `roster sign --version` let removed members back in, with no question | fixed. |
@@ -1012,5 +1019,14 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11706](bug-11706-her-own-roster-is-called-anothers.md) | An admin was told that her own roster was another admin's | fixed. |
 | [11707](bug-11707-an-expired-link-works-after-a-sleep.md) | An expired link to the console worked for up to 10 s after a sleep | fixed. |
 | [11708](bug-11708-small-slips-of-the-console.md) | Small slips of the console | fixed. |
+| [11800](bug-11800-a-deputy-passes-an-awaited-revocation.md) | A second sponsor gave a yes for a key whose revocation was awaited | fixed. |
+| [11801](bug-11801-a-leavers-revocation-ends-the-wait-after-an-old-peer.md) | A leaver's revocation ended the wait after a peer that compares no heads | fixed. |
+| [11802](bug-11802-a-compaction-blames-the-disk.md) | A compaction beside a meeting made calls fail with "the disk failed" | fixed. |
+| [11803](bug-11803-a-chunked-revocation-waits.md) | A small revocation that was posted in chunks waited behind large uploads | fixed. |
+| [11804](bug-11804-a-deputy-fills-her-allowance.md) | `deputy accept` filled the deputy's allowance, and stopped the answers about the region | fixed. |
+| [11805](bug-11805-recipients-beside-a-cut-off-member.md) | `recipients` was refused on a phone once a listed member was cut off | fixed. |
+| [11806](bug-11806-the-iroh-example-holds-back-records-from-a-clock-ahead.md) | The iroh example holds back the records of a device whose clock is ahead | open (stall) |
+| [11807](bug-11807-a-leavers-revocation-ends-a-wait.md) | A leaver's revocation ends the wait for revocations in a full subtree below her | open (wrong yes) |
+| [11808](bug-11808-a-report-is-forgotten-with-its-chain.md) | The report of a revoked key was forgotten once its chain was cut off | fixed. |
 
 <!-- to here -->
