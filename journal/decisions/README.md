@@ -189,3 +189,17 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [bad-day-jobs](bad-day-jobs.md) | A lost crate, an auditor and a file for the team |
 | [problems-in-the-status](problems-in-the-status.md) | One list of what stops news |
 | [iroh-and-radio-adapters](iroh-and-radio-adapters.md) | An app's records by iroh, and adapters for LoRa radios |
+
+## Fixing the bugs of 0.3.0
+
+| entry | its subject |
+| --- | --- |
+| [one-reading](one-reading.md) | The store and what it lacks are read as one value |
+| [errors-open-the-gap](errors-open-the-gap.md) | An error or a full list ends in a refusal |
+| [the-quiet-wait](the-quiet-wait.md) | The quiet wait: a lost roster is not given up while it would decide |
+| [one-decision-at-a-start](one-decision-at-a-start.md) | One function decides whether a store continues the last one |
+| [room-that-is-real](room-that-is-real.md) | Room that is real, and markers where there is none |
+| [heads-at-any-size](heads-at-any-size.md) | Heads at any size |
+| [below-conflicts](below-conflicts.md) | The rosters below a conflict travel like heads |
+| [doubts-by-key](doubts-by-key.md) | A doubt about a key holds under all its sponsors |
+| [one-question](one-question.md) | One function asks every question that rests on facts |
