@@ -1028,5 +1028,25 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11806](bug-11806-the-iroh-example-holds-back-records-from-a-clock-ahead.md) | The iroh example holds back the records of a device whose clock is ahead | open (stall) |
 | [11807](bug-11807-a-leavers-revocation-ends-a-wait.md) | A leaver's revocation ends the wait for revocations in a full subtree below her | open (wrong yes) |
 | [11808](bug-11808-a-report-is-forgotten-with-its-chain.md) | The report of a revoked key was forgotten once its chain was cut off | fixed. |
+| [11900](bug-11900-a-request-panics-without-a-thread.md) | A request to an idle daemon panics if no thread can be started | open (stall) |
+| [11901](bug-11901-an-audit-panics-without-a-thread.md) | An audit panics if no thread can be started | open (cost) |
+| [11902](bug-11902-a-phone-does-not-dial-for-a-removal.md) | A partial device does not dial its peers for another scope's removal | open (stall) |
+| [11903](bug-11903-an-even-backlog-is-taken-for-a-flood.md) | An even backlog is taken for a flood, so history does not wait for the heads | open (stall) |
+| [11904](bug-11904-heads-start-again-at-the-first-page.md) | Heads start again at the first page in each meeting | open (stall) |
+| [11905](bug-11905-harmless-rosters-push-removals-off-the-list.md) | Rosters that drop nobody push real removals off the list of the latest | open (stall) |
+| [11906](bug-11906-a-team-in-conflict-waits-for-the-backlog.md) | A team whose highest version is in conflict waits for the whole backlog | open (stall) |
+| [11907](bug-11907-turnover-makes-meetings-grow.md) | Ordinary turnover makes the cost of a meeting grow with the store | open (stall) |
+| [11908](bug-11908-short-meetings-bring-little-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | open (stall) |
+| [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | open (stall) |
+| [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
+| [11911](bug-11911-full-thieves-cut-a-short-meeting.md) | Beside thieves who have filled their allowances, a few short meetings are cut | open (stall) |
+| [11912](bug-11912-a-sample-hides-a-held-back-removal.md) | A peer can hold back a removal from a full subtree unnoticed | open (wrong yes) |
+| [11913](bug-11913-awaited-revocations-are-lost-with-their-list.md) | Awaited revocations are forgotten if their list is lost | open (wrong yes) |
+| [11914](bug-11914-a-revoked-signers-revocation-is-not-listed.md) | `list revocations` leaves out a revoked signer's revocation of an unknown key | open (cost) |
+| [11915](bug-11915-reach-forgets-after-a-repair.md) | `reach` can still forget meetings | open (cost) |
+| [11916](bug-11916-a-snapshot-leaves-little-ballast.md) | Beside a snapshot, the ballast gives only 4 MiB | open (stall) |
+| [11917](bug-11917-hear-datagram-joins-no-pieces.md) | `hear_datagram` of the library and the bindings joins no pieces | open (stall) |
+| [11918](bug-11918-following-checks-no-room.md) | Devices that follow a deputy check no room | open (stall) |
+| [11919](bug-11919-a-phone-awaits-a-replaced-roster.md) | A phone awaits a roster that it had no room for, although a higher one has come | open (stall) |
 
 <!-- to here -->

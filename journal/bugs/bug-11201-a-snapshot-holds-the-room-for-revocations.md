@@ -14,4 +14,4 @@ A routine snapshot existed when another program filled the disk. The daemon dele
 
 **Cost.** On those file systems, 4 MiB of writes and 16 file descriptors for each process that runs maintenance. The new refusals are for revoked keys only, and end when the revocation comes again. Only if the disk makes no new file, and more than 14 keys were revoked, is a whole subtree refused after a restart, until the operator has handed the revocations in again.
 
-**Left.** Beside a snapshot, the week of growth is only those 4 MiB, and another program can take them while the device is stopped. The device then refuses.
+**Left.** Beside a snapshot, the week of growth is only those 4 MiB, and another program can take them while the device is stopped. The device then refuses. That stays open as [bug 11916](bug-11916-a-snapshot-leaves-little-ballast.md).

@@ -1,6 +1,6 @@
 # Bug 11215: a second folder that takes no write and makes no file misses revocations unnoticed
 
-Status: open (wrong yes). If the second folder takes no write and makes no new file, and the store is then wiped or restored, the device forgets the revocations and removals of that time. It learns them again from a peer that has them. Mend the second folder before you wipe a store.
+Status: open (wrong yes). **A failing second folder, and then a wipe.** If the second folder takes no write and makes no new file, and the store is then wiped or restored, the device forgets the revocations and removals of that time. It learns them again from a peer that has them. Mend the second folder before you wipe a store.
 
 **Found by** reading, during the fix of [bug 11200](bug-11200-a-second-folder-in-a-subvolume-misses-revocations.md).
 

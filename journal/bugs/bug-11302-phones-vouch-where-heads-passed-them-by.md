@@ -14,3 +14,5 @@ Status: fixed.
 **Tests.** `a_subtree_that_was_too_large_to_list_stays_refused_until_a_witness_has_listed_it`, `a_region_that_had_no_room_stays_refused_after_a_compaction`, `a_meeting_is_not_finished_while_the_disk_has_not_taken_where_the_phone_is_behind` and `a_peer_that_lists_nothing_changes_no_answer_of_a_phone_or_of_a_third_device`.
 
 **Cost.** A network that fits the list and has room gains no refusal. Otherwise phones refuse about such a subtree until one of them has met a witness that lists it. After an upgrade, a phone whose list overflows is no witness for heads until it has met one. Each change of the set writes the manifest.
+
+A draft of the second test found [bug 11919](bug-11919-a-phone-awaits-a-replaced-roster.md), which is open.

@@ -10,6 +10,6 @@ A driver imported the revocation of a tablet whose enrollment it lacked, and `li
 
 **Fix.** A revoked key without an enrollment is listed with no role, unless its revoker is revoked and nothing shows that the key was a member. The column `teams` is made from all rosters, page by page.
 
-**Cost.** The list can show a subkey whose enrollment is not held, and the keys that a thief has made up and revoked, until that thief is revoked. A revocation by a revoked signer of a key that was never enrolled here is still left out.
+**Cost.** The list can show a subkey whose enrollment is not held, and the keys that a thief has made up and revoked, until that thief is revoked. A revocation by a revoked signer of a key that was never enrolled here is still left out. That stays open as [bug 11914](bug-11914-a-revoked-signers-revocation-is-not-listed.md).
 
 **Test.** `test_a_revocation_whose_enrollment_has_not_come` and `test_a_team_outside_the_listed_scope` in `honest_refusals/test_whole_lists.py`.

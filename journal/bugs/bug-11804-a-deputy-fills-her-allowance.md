@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A takeover is refused until the allowance is raised, if the whole would fill three quarters of it. One that ended between three quarters and full used to work, with a warning.
 
-**Rejected.** A device could stop following before it fills a subtree. Its team would then be cut off with the leaver, and nobody would have been asked. So what a team signs after the takeover can still fill the deputy's allowance, as it can any other, after the usual warning.
+**Rejected.** A device could stop following before it fills a subtree. Its team would then be cut off with the leaver, and nobody would have been asked. So what a team signs after the takeover can still fill the deputy's allowance, as it can any other, after the usual warning. That stays open as [bug 11918](bug-11918-following-checks-no-room.md).

@@ -1,0 +1,9 @@
+# Bug 11918: devices that follow a deputy check no room
+
+Status: open (stall). A takeover checks the deputy's allowance only against what the teams hold at that moment. Their devices sign their facts again under the deputy without a check of their own, so later facts can fill her allowance. Devices then refuse about her teams. Raise the deputy's allowance when `status` warns of it.
+
+**Found by** reading, during the fix of [bug 11804](bug-11804-a-deputy-fills-her-allowance.md).
+
+**Cause.** Only the successor's plan counts the room. A device that follows does not.
+
+**Not fixed.** No fix has been attempted yet. A device could stop following before it fills a subtree, but its team would then be cut off with the leaver.
