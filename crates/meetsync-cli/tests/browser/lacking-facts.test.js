@@ -77,16 +77,18 @@ test("a partial device claims nothing about scopes that it does not keep", async
   const phone = nora.sponsor("admin", TEAM, { keep: "south" });
   const fay = nora.sponsor("admin", "north/food", { guardians: [phone] });
   fay.signRoster("north/food", 1, [fay]);
-  // The phone gets only the two lists in conflict, and not the version below them that is in force.
+  // The phone cannot tell whether it lacks a version below a conflict, whether it holds one or not.
   for (const [version, members] of [[1, [fay]], [2, [nora]]]) nora.signRoster("north/tools", version, members);
   root.signRoster("north/tools", 2, [root]);
+  for (const admin of [nora, root]) admin.signRoster("north/fuel", 2, [admin]);
   await phone.serve();
   gather(root, nora, fay, phone);
   const page = await screenOf(phone);
   const says = (text, right, wrong) => assert.ok(right.test(text) && !wrong.test(text), text);
 
   for (const [hash, heading, right, wrong] of [
-    ["#/team/north/tools", "north/tools", /roster is not known here/, /Nobody may act|not on the roster/],
+    ["#/team/north/fuel", "north/fuel", /roster is not known here/, /Nobody may act|not on the roster/],
+    ["#/team/north/tools", "north/tools", /would not answer[^]*last roster known here: version 1/, /Nobody may act|not on the roster|Roster in force/],
     ["#/team/north/food", "north/food", /refuses some questions[^]*Roster in force: version 1/, /can answer for this team|Nobody may act/],
     ["#/fleet/", "The fleet", /Bulletin overdue\s+0[^]*Not kept here/, /0 teams|No bulletin here\s+Signed nothing/],
     ["#/search/food", "Results", /keeps only some scopes/, /north\/food$/],
