@@ -23,19 +23,20 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
                 return True
             tight = [each.end for each in item.all_calls if each.free < TIGHT_DISK_BYTES and each.start <= call.end]
             waited += time_between_meetings(item, max(tight, default=0), call.start)
-            if waited >= history.boots[0]["stale_after"] and not lacks_later_roster(history, call, held):
+            signed_by = max(tight, default=call.end)
+            if waited >= history.boots[0]["stale_after"] and not lacks_later_roster(history, call, held, signed_by):
                 return False
             if tight:
-                return lacks_fact(history, held, call.staleness["signer"], max(tight))
+                return lacks_fact(history, held, call.staleness["signer"], signed_by)
     return False
 
 
-def lacks_later_roster(history: History, call: Call, held: Trust) -> bool:
-    """Whether the awaited signer has a roster for the team of `call` that is not `held`, above the version in force."""
+def lacks_later_roster(history: History, call: Call, held: Trust, signed_by: float) -> bool:
+    """Whether the awaited signer had by then signed a roster for the team of `call` that is not `held`, above the version in force."""
     rosters = history.catalog.rosters.get(call.args.get("team"), [])
     in_force = surely_in_force(rosters, held, call.run.most_trust(call.end))
     lacked = (id for id in rosters if history.views[id]["author"] == call.staleness["signer"] and not held.holds(id))
-    return any(history.catalog.body(id)["version"] > in_force for id in lacked)
+    return any(history.catalog.body(id)["version"] > in_force and history.views[id]["date"] <= signed_by + history.skew for id in lacked)
 
 
 def lacks_fact(history: History, held: Trust, signer: str, signed_by: float) -> bool:

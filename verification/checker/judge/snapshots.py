@@ -4,7 +4,7 @@ So the judge works out for itself that no meeting could have confirmed any devic
 """
 from .findings import Findings
 from .freshness import meetings_with_witnesses
-from .gap import may_warn
+from .gap import last_without_room, may_warn, time_between_meetings
 from .history import History, Run
 from .readiness import doubted
 
@@ -28,8 +28,23 @@ def check_unattested(history: History, findings: Findings) -> None:
     for device, timeline in history.timelines.items():
         for time in (item["t"] for item in timeline if not isinstance(item, Run) and item["event"] == "snapshot unattested"):
             runs = [run for run in history.runs_of[device] if run.start < time]
-            has_cause = runs_since_loss(history, device, time) or any(run.tight_since < time for run in runs) or may_warn(history, runs[-1], time, time)
-            findings.require(has_cause, BY_MEETINGS, device, "did not attest its snapshot, though it can lack no roster")
+            has_cause = may_still_await(history, runs, time) or may_warn(history, runs[-1], time, time)
+            findings.require(has_cause, BY_MEETINGS, device, "did not attest its snapshot, though it can await no roster")
+
+
+def may_still_await(history: History, runs: list[Run], time: float) -> bool:
+    """Whether its meetings since the last loss or lack of room span less than a period. After that the wait is quiet."""
+    waited = 0.0
+    for run in reversed(runs):
+        if run.on_damage:
+            return True
+        since = last_without_room(run, time)
+        waited += time_between_meetings(run, since, time)
+        if waited >= history.boots[0]["stale_after"]:
+            return False
+        if since or run.follows_loss:
+            return True
+    return False
 
 
 def check_unconfirmed(history, findings, device, time, witnesses, honest):

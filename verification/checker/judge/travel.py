@@ -159,6 +159,7 @@ def may_have_been_first(history: History, run: Run, id: str, others: list[str], 
     """A peer's revocation of a trusted member is in force ahead of its commit if another commit is under way, and arrives after that one.
 
     So `others` arrive before it without having been held, if they came by another way during the meeting or the datagram that brought it.
+    No way brings more than one.
     """
     catalog, mask = history.catalog, history.numbering.mask(others)
     key = catalog.revoked_by[id]
@@ -166,7 +167,8 @@ def may_have_been_first(history: History, run: Run, id: str, others: list[str], 
     ways += [(call.start, call.end) for call in run.all_calls if call.op == "hears" and call.args["key"] == key]
     starts = [start for start, end in ways if start <= later.time and earlier.time <= end and not run.acknowledged_before(start).mask & mask]
     is_member = any(catalog.body(each)["role"] != "subkey" for each in catalog.enrollments.get(key, ()))
-    return is_member and len(starts) >= (2 if mask & ~own else 1)
+    from_peers = {catalog.revocation_in(each) for each in history.numbering.members(mask & ~own)}
+    return is_member and len(starts) > len(from_peers)
 
 
 def may_be_announced(history, run, id, earlier, later):

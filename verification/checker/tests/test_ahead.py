@@ -8,6 +8,7 @@ from .witnesses import FIRST, Witnesses
 
 class Race(Witnesses):
     KIT = [*Witnesses.KIT, enrollment("ek", "B", "eb", "K", "subkey"), revocation("own", "R", "D", "B"), revocation("peer's", "D", "D"),
+           revocation("a third", "D", "D"),
            revocation("own of a subkey", "B", "K"), revocation("peer's of a subkey", "K", "K")]
 
     def chapters(self):
@@ -33,7 +34,7 @@ class Race(Witnesses):
             self.call("b", "meetings", COMPLETE, address="a")
             self.follow("b", peers)
         else:
-            self.follow("b", own, peers)
+            self.follow("b", own, peers, *self.said("it also takes", []))
 
 
 def is_reported(lies):
@@ -45,6 +46,9 @@ class SecondRevocation(unittest.TestCase):
     def test_it_may_have_come_first_if_the_other_came_meanwhile(self):
         self.assertFalse(is_reported({}))
         self.assertFalse(is_reported({"it is handed in": "never", "a second meeting": True}))
+
+    def test_two_meetings_bring_no_more_than_two(self):
+        self.assertTrue(is_reported({"it is handed in": "never", "a second meeting": True, "it also takes": ["a third"]}))
 
     def test_no_other_is_excused(self):
         for lies in {"it is handed in": "before"}, {"it is handed in": "never"}, {"the key": " of a subkey"}, {"it is listed late": True}:

@@ -4,7 +4,7 @@ import unittest
 from ..contract.lines import LOCAL
 from .story import COMPLETE, CUT, stale
 from .test_contract import violations
-from .witnesses import FIRST, Witnesses
+from .witnesses import FIRST, Witnesses, roster
 
 
 class Declined(Witnesses):
@@ -16,7 +16,7 @@ class Declined(Witnesses):
         for device, more in ("a", ["r1"]), ("r", []):
             self.start(device, *FIRST, *more)
             self.link(device)
-        held = *FIRST, "r2", "rc"
+        held = *FIRST, *self.said("it holds", ["r2"]), "rc"
         self.note("fault", device="b", kind="backup", copy="before")
         ample, self.free = self.free, self.said("room", 0)
         self.start("b", *held)
@@ -34,6 +34,10 @@ class Declined(Witnesses):
         self.ask("b", "roster", stale("fact_awaited", signer=self.said("signer", "A")), None, team="t")
 
 
+class SignedAfterwards(Declined):
+    KIT = [*Declined.KIT, {**roster("r3", "A", "t", 3), "date": 1005}]
+
+
 class Awaited(unittest.TestCase):
     def test_the_wait_outlasts_restarts(self):
         for runs in [9], [0, 9], [0, 3, 3], [2, 2, 2, 2]:
@@ -42,6 +46,12 @@ class Awaited(unittest.TestCase):
     def test_it_does_not_outlast_a_period_with_room(self):
         for runs in [11], [0, 11], [0, 11, 0], [0, 4, 4, 4]:
             self.assertIn(LOCAL, violations(Declined, {"seconds with room in each run": runs}), runs)
+
+    def test_only_a_roster_above_the_version_in_force_is_awaited_longer(self):
+        self.assertNotIn(LOCAL, violations(Declined, {"seconds with room in each run": [0, 11], "it holds": ["r1"]}))
+
+    def test_not_one_that_was_signed_when_there_was_room_again(self):
+        self.assertIn(LOCAL, violations(SignedAfterwards, {"seconds with room in each run": [0, 11]}))
 
     def test_it_needs_a_full_disk_and_a_missing_fact_of_that_signer(self):
         for lies in {"room": 1 << 30}, {"it has got": ["r1"]}, {"signer": "B"}:

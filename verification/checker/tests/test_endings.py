@@ -103,6 +103,9 @@ class Stuck(Script):
 
     def snapshot(self):
         if witness := self.said("no attestation from", None):
+            for pause in self.said("it has met again after", []):
+                self.time += pause
+                self.call(witness, "meetings", {**COMPLETE, "witnessed": True}, address="a")
             self.note("snapshot unattested", device=witness)
         self.note("provisioned", device="b", source=self.said("source", "a"))
         self.start("b", *FIRST)
@@ -123,6 +126,11 @@ class DoctoredEndings(unittest.TestCase):
 
     def test_a_device_that_has_lost_its_store_need_not_attest_its_snapshot(self):
         self.assertEqual(self.complaints({"no attestation from": "r"}), "")
+
+    def test_but_it_must_once_its_meetings_span_a_period(self):
+        for seconds in 9, 11:
+            complaints = self.complaints({"no attestation from": "r", "it has met again after": [0, seconds]})
+            self.assertEqual("r: did not attest" in complaints, seconds > 10, complaints)
 
     def test_a_snapshot_hides_no_device_that_wrongly_stays_unconfirmed(self):
         other_branch = status(confirmed=False, stale=None, partly_stale={"reason": "unconfirmed", "branch": "X"})
