@@ -133,3 +133,16 @@ fn revocations_that_it_has_held_all_along_stop_no_new_key_after_a_raise() {
     (0..3).for_each(|_| _ = depot.meet(&carrier));
     assert!(new.iter().all(|key| depot.trusts(&key.key()) == Some(true)), "it lacks nothing");
 }
+
+#[test]
+#[should_panic(expected = "the removal is given up")] // Known issue: bug 11013.
+fn a_removal_that_a_full_subtree_has_declined_allows_nobody_after_a_period() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 1);
+    scene.decline(&net.teams[17][4], &scene.admins);
+    scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 0);
+    net.clock.advance(settings().stale_after);
+    scene.depot.hear(&[]);
+    assert_eq!(scene.count(&scene.depot, 1), 0, "the removal is given up");
+}
