@@ -941,6 +941,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11010](bug-11010-a-killed-late-copy-lets-a-removed-member-in.md) | A kill during `handover recover` let a removed member in | fixed. |
 | [11011](bug-11011-a-restored-admin-undoes-her-own-removal.md) | After a restore, `handover recover` undid the admin's own removal | fixed. |
 | [11012](bug-11012-a-busy-store-takes-itself-for-an-old-copy.md) | Beside a failing second disk, a busy store believed that it had lost facts | fixed. |
+| [11013](bug-11013-a-removal-that-a-full-subtree-declined-is-given-up.md) | A removal that a full subtree has declined is given up after a period | open (wrong yes) |
 | [11100](bug-11100-a-failed-read-drops-a-removal.md) | A failed read dropped a verified removal without a trace | fixed. |
 | [11101](bug-11101-an-unsaved-list-is-forgotten.md) | A restart forgot a removal that a full disk had declined in an import | fixed. |
 | [11102](bug-11102-a-gap-whose-cure-does-not-work.md) | The gap outlasted its cure after a restart, or after an import of several parts | fixed. |
