@@ -51,11 +51,12 @@ impl List {
         let alike = all.iter().positions(|fact| fact.class() == class).collect_vec();
         if alike.len() > most {
             let busiest = busiest_subtree(alike.iter().map(|at| &all[*at].chain));
-            if class == Class::Revocations {
-                return self.widen_revocations(busiest);
-            }
-            if class == Class::HeldBack {
-                return self.widen_held_back(busiest);
+            match class {
+                // No root has two entries. One for the whole network would stop the answers below every root.
+                Class::Revocations | Class::HeldBack if busiest.is_empty() => return,
+                Class::Revocations => return self.widen_revocations(busiest),
+                Class::HeldBack => return self.widen_held_back(busiest),
+                _ => {}
             }
             let inside = alike.into_iter().filter(|at| busiest.holds(&all[*at].chain));
             // The newest of the lowest, so that a flood does not have the list written again and again.
@@ -78,10 +79,6 @@ impl List {
     /// yes. The new entry has a time limit, since it may stop answers for the keys of sponsors that have revoked
     /// nobody.
     fn widen_revocations(&mut self, subtree: Subtree) {
-        // No root has two entries. One for the whole network would stop the keys below every root.
-        if subtree.is_empty() {
-            return;
-        }
         let mut places = Vec::new();
         self.facts.retain(|fact| match fact.kind {
             Kind::Revocations { since, .. } if subtree.holds(&fact.chain) => {
