@@ -296,15 +296,24 @@ impl Node {
     }
 
     /// A period has passed since all held the same facts. Promise 10 allows an operator for a lost roster that nobody has
-    /// replaced. The declaration would end the waits for revocations first, so it must not have any of those.
+    /// replaced. The declaration would end other waits too, so it must not have any of those.
     pub fn give_up_lost_rosters(&mut self, teams: &[meetsync::fact::Scope]) -> Checked {
-        let is_lost = |team| match self.device.as_ref().map(|device| device.roster(team)) {
-            Some(Err(Error::Stale(Staleness::FactAwaited { signer, .. }))) => {
-                self.observer.may_have_lost_latest(team, signer)
+        let Some(device) = &self.device else { return Ok(()) };
+        // For each team that waits, whether it is for a lost roster.
+        let waits = Vec::from_iter(teams.iter().filter_map(|team| match device.roster(team) {
+            Err(Error::Stale(Staleness::FactAwaited { signer, .. })) => {
+                Some(self.observer.may_have_lost_latest(team, signer))
             }
-            _ => false,
-        };
-        if teams.iter().any(is_lost) && !self.observer.may_have_alarm && self.too_many_to_name().is_empty() {
+            Err(Error::Stale(Staleness::FactsMissed { .. })) => Some(false),
+            _ => None,
+        }));
+        // With little room for names, the judge suspects an alarm again after each declaration. So the device is asked.
+        let is_declined =
+            |key| matches!(device.is_trusted(key), Err(Error::Stale(Staleness::RevocationDeclined { .. })));
+        let lacks_revocations =
+            || self.observer.may_have_alarm && self.observer.maybe_doubted.iter().any(is_declined);
+        let are_all_lost = !waits.is_empty() && !waits.contains(&false);
+        if are_all_lost && !lacks_revocations() && self.too_many_to_name().is_empty() {
             self.event("lost rosters given up", "");
             self.observer.gap.may_be_forgotten();
             self.record.declared_handed_in();
