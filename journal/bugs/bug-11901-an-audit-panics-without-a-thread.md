@@ -7,3 +7,5 @@ Status: open (cost). If the system has no thread to spare, an audit fails with "
 **Cause.** `side_by_side` in the audit of `meetsync-admin` calls `scope.spawn`, which panics on failure. By reading, the program has such calls in `commands/mod.rs`, `commands/batch/revoking.rs` and `picture.rs` too.
 
 **Not fixed.** No fix has been attempted yet. The functions of `platform/threads.rs` do the work themselves if there is no thread.
+
+**Test.** `test_an_audit_does_not_panic` in `processes/honest_refusals/test_no_threads.py` is marked.

@@ -9,3 +9,5 @@ A depot refused 226 of 1,000 honest members. With four revocations for each admi
 **Cause.** In `revoked_members_below`, a team's share of the bulletin is four names. With more, its admin is listed in their place, and a voucher for one member takes four names too.
 
 **Not fixed.** No fix has been attempted yet. A bulletin could have several parts, or grow with the live members below its signer.
+
+**Test.** `test_its_bulletin_clears_all_members` in `processes/converging/test_turnover.py` is marked.

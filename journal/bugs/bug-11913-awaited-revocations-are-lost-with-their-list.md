@@ -7,3 +7,5 @@ Status: open (wrong yes). **Revocations that a full subtree had no room for, and
 **Cause.** An unreadable list opens the gap, which stops answers about teams, but not about keys. A list that was never written leaves no trace of them.
 
 **Not fixed.** No fix has been attempted yet.
+
+**Test.** `test_no_copy_of_the_list_can_be_read` in `processes/right_roster/test_after_a_full_subtree.py` is marked. The kill has no test.

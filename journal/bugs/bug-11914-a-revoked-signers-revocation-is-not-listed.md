@@ -7,3 +7,5 @@ Status: open (cost). `list revocations` leaves out a revoked key if the device h
 **Cause.** Nothing shows that such a key was ever a member. The list leaves it out so that a revoked thief's made-up keys do not fill it, and cannot tell an honest one from those.
 
 **Not fixed.** No fix has been attempted yet.
+
+**Test.** `test_a_revoked_admins_revocation_of_a_key_that_was_never_enrolled_here` in `processes/honest_refusals/test_lists_that_say_too_little.py` is marked.

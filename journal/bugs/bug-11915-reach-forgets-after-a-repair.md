@@ -7,3 +7,5 @@ Status: open (cost). `reach` can forget which peers have heard of a revocation: 
 **Cause.** The proof that a meeting leaves names positions in the log. Only an undisturbed compaction that keeps the order of the revocations moves the proofs to the new positions.
 
 **Not fixed.** No fix has been attempted yet.
+
+**Test.** `test_reach_after_a_repair` in `processes/honest_refusals/test_lists_that_say_too_little.py` is marked. The compactions have no test.
