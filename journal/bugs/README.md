@@ -1049,5 +1049,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11917](bug-11917-hear-datagram-joins-no-pieces.md) | `hear_datagram` of the library and the bindings joins no pieces | open (stall) |
 | [11918](bug-11918-following-checks-no-room.md) | Devices that follow a deputy check no room | open (stall) |
 | [11919](bug-11919-a-phone-awaits-a-replaced-roster.md) | A phone awaits a roster that it had no room for, although a higher one has come | open (stall) |
+| [12000](bug-12000-a-wait-for-held-back-rosters-stopped-every-root.md) | A wait for held-back rosters could stop the teams below every root | fixed. |
 
 <!-- to here -->
