@@ -1,6 +1,6 @@
 # Bug 11419: a rescue that was killed was not finished by running `enroll` again
 
-Status: fixed.
+Status: open (stall). If `enroll` is killed between a rescue's enrollment and its roster, running it again signs no roster, and says so. The rescued device is denied until the admin adds `--team TEAM`.
 
 **Found by** a second independent check of the operator's tools, on release 0.3.0.
 
@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Only a new key inherits a place and a nickname, and the first run had made the key known.
 
-**Fix.** A key also inherits if only this device has enrolled it, no roster lists it, and it was never taken off the old key's team. It gets the nickname only if it has none. The other checks of a rescue still apply, such as whether the old key was dropped.
+**Partial fix.** A key also inherits the nickname if only this device has enrolled it, no roster lists it, and it was never taken off the old key's team. It gets the nickname only if it has none.
 
-**Cost.** The facts do not show whether a first run was killed or was told `--no-team`. So the same request, given again without that option, is offered the place.
+**What is left.** The facts do not show whether a first run was killed or was told `--no-team`. Giving the place too bred [bug 12100](bug-12100-a-second-enroll-lists-a-removed-device.md), and was undone.
 
 **Test.** `Rescue` in `nothing_lost/test_finishing_a_rescue.py`.

@@ -221,7 +221,8 @@ fn regions(
         let is_lost =
             member.is_in_team && is_kept(trust, &member.scope) && !live_teams.contains(&member.scope);
         if is_lost && cut_off.insert(&member.scope) {
-            let has_room = teams.len() + region.cut_off.len() < MAX_LISTED;
+            // Live teams are counted apart, since a stolen admin can make up any number of those.
+            let has_room = region.cut_off.len() < MAX_LISTED;
             region.cut_off.extend(has_room.then(|| member.scope.clone()));
             region.has_more |= !has_room;
         }

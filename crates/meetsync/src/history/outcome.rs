@@ -39,16 +39,28 @@ impl fmt::Display for NotInForce {
             [("lets in", &self.let_in), ("keeps in", &self.kept_in), ("leaves out", &self.left_out)];
         let effects = effects.iter().filter(|(_, keys)| !keys.is_empty());
         let keys = |keys: &[Key]| keys.iter().map(|key| format!("{key:.16}")).join(", ");
-        write!(f, ", which {}", effects.map(|(verb, listed)| format!("{verb} {}", keys(listed))).join("; "))
+        let effects = effects.map(|(verb, listed)| format!("{verb} {}", keys(listed))).join("; ");
+        if effects.is_empty() { Ok(()) } else { write!(f, ", which {effects}") }
     }
 }
 
 impl Trust<'_> {
-    /// `None` if the members of `roster` would be the ones in force.
-    pub(crate) fn if_signed(&self, roster: &Roster) -> Result<Option<NotInForce>> {
+    /// `None` if the members of `roster` would be the ones in force. `lost` is a version, at least as high, of which
+    /// the device knows only that a roster has it.
+    pub(crate) fn if_signed(&self, roster: &Roster, lost: Option<u64>) -> Result<Option<NotInForce>> {
         let now = self.apparent_roster(&roster.team)?.map(|now| (now.version, now.members));
         let version = now.as_ref().map(|(version, _)| *version);
-        if version <= Some(roster.version) && !self.has_rival(roster)? {
+        if lost > version.max(Some(roster.version)) {
+            let (let_in, kept_in, left_out) = Default::default();
+            return Ok(Some(NotInForce {
+                team: roster.team.clone(),
+                instead: lost,
+                let_in,
+                kept_in,
+                left_out,
+            }));
+        }
+        if version <= Some(roster.version) && lost.is_none() && !self.has_rival(roster)? {
             return Ok(None);
         }
         let after = match version == Some(roster.version) {

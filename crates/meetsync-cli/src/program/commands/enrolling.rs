@@ -70,6 +70,8 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let is_new = review.is_new(args.team.as_ref()) || is_unfinished;
     let earlier = old.as_ref().filter(|_| is_new);
     let inherits = is_new && review.inherits;
+    // The facts do not show whether an earlier run was cut short, or an admin has left the key out on purpose.
+    let takes_place = inherits && !is_unfinished;
     // The admin can say what the new key has not.
     let giver =
         earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.named)));
@@ -154,7 +156,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes {
             confirm(&request)?;
         }
-        check_roster_is_agreed(context, args, &request, old.as_ref().filter(|_| inherits))?;
+        check_roster_is_agreed(context, args, &request, old.as_ref().filter(|_| takes_place))?;
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
         context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
@@ -178,7 +180,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     }
     let (successor, roster) = match (&old, &args.team) {
         (Some(_), None) if args.no_team => (None, None),
-        (Some(_), None) if !inherits => {
+        (Some(_), None) if !takes_place => {
             context.output.advise(&format!("No roster was signed. {}", how_to_list(&names, &key)));
             (None, None)
         }

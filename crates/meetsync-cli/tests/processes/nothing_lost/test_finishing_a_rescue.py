@@ -3,6 +3,7 @@
 import json
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest
 
 TEAM = "north/water"
@@ -24,10 +25,22 @@ class Rescue(ProcessTest):
     def members(self):
         return self.root.api("GET", f"/v1/team?team={TEAM}")[1]["roster"]["members"]
 
+    @known_issue(11419, "self.members()")
     def test_the_key_gets_its_place_and_its_nickname(self):
         self.root.ok("enroll", self.request, *SIGN)
         self.assertEqual(self.members(), [self.tablet.key])
         self.assertEqual(json.loads(self.root.run("--json", "explain", "tablet").stdout)["key"], self.tablet.key)
+
+    def test_the_key_gets_its_nickname_and_then_its_place_by_name(self):
+        self.assertIn("No roster was signed", self.root.run("enroll", self.request, *SIGN).stderr)
+        self.assertEqual(json.loads(self.root.run("--json", "explain", "tablet").stdout)["key"], self.tablet.key)
+        self.root.ok("enroll", self.request, "--team", TEAM, *SIGN)
+        self.assertEqual(self.members(), [self.tablet.key])
+
+    def test_a_key_that_was_left_out_on_purpose_stays_out(self):
+        self.root.ok("enroll", self.request, "--no-team", *SIGN)
+        self.root.ok("enroll", self.request, *SIGN)
+        self.assertNotIn(self.tablet.key, self.members())
 
     def test_but_not_once_it_was_taken_off(self):
         for edit in "add", "remove":

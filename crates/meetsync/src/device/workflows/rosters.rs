@@ -136,7 +136,7 @@ impl Device {
                 return Err(CallerError::RosterChanged(team.clone()).into());
             }
             if let Version::Named(_) = asked
-                && let Some(outcome) = trust.if_signed(&roster)?
+                && let Some(outcome) = trust.if_signed(&roster, reading.lost_version_from(team, version)?)?
             {
                 return Err(CallerError::NotInForce(outcome.into()).into());
             }

@@ -10,7 +10,8 @@ pub const LINE_BREAKS: [char; 2] = ['\n', '\r'];
 pub struct Row {
     pub number: usize,
     pub cells: Vec<String>,
-    pub has_line_break: bool,
+    /// The place of the first cell that has a line break. From there on, a cell may be from another row or column.
+    pub first_break: Option<usize>,
     /// Whether it would be several whole rows without its quotes. Two stray quotes, such as ditto marks, make one cell of
     /// all that lies between them.
     pub looks_like_several: bool,
@@ -35,10 +36,8 @@ pub fn rows(text: &str, separator: char) -> impl Iterator<Item = Result<Row, Bad
         let unquoted = record.iter().join(&separator.to_string());
         let is_whole = |line: &&str| !line.trim().is_empty() && line.split(separator).count() >= record.len();
         let looks_like_several = unquoted.split(LINE_BREAKS).filter(is_whole).count() > 1;
-        let has_line_break = unquoted.contains(LINE_BREAKS);
-        Some(
-            unread.map(|_| Row { number, cells, has_line_break, looks_like_several }).ok_or(BadQuote(number)),
-        )
+        let first_break = record.iter().position(|cell| cell.contains(LINE_BREAKS));
+        Some(unread.map(|_| Row { number, cells, first_break, looks_like_several }).ok_or(BadQuote(number)))
     })
     .filter(|row| !row.as_ref().is_ok_and(|row| row.cells.iter().all(String::is_empty)))
 }

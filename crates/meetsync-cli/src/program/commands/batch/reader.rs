@@ -45,7 +45,7 @@ pub struct UnreadCell {
     /// `None` above the first row that is read.
     pub column: Option<String>,
     pub text: String,
-    /// Whether its row has one.
+    /// Whether it has one, or an earlier cell of its row has.
     pub has_line_break: bool,
 }
 
@@ -94,7 +94,7 @@ pub fn read<T>(
         name => (!columns.contains(&name)).then(|| name.to_owned()),
     };
     for row in cells::rows(&text, separator) {
-        let Ok(Row { number, cells, has_line_break, looks_like_several }) =
+        let Ok(Row { number, cells, first_break, looks_like_several }) =
             row.map_err(|BadQuote(number)| mistakes.push((number, BAD_QUOTE.into())))
         else {
             break;
@@ -103,6 +103,7 @@ pub fn read<T>(
             let column = other_column(place);
             if number < header.number || column.is_some() {
                 let column = column.filter(|_| number > header.number);
+                let has_line_break = first_break.is_some_and(|first| first <= place);
                 unread.cells.push(UnreadCell { row: number, column, text: text.clone(), has_line_break });
             }
         }

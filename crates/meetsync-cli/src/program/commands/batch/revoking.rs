@@ -56,8 +56,10 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
             "Make papers with which anyone can revoke them? They cannot be withdrawn.",
         ),
     };
-    let held = questions::agree(context, args.yes || args.dry_run, AskAnew::Once, || {
+    let mut latest = None;
+    let mut held = questions::agree(context, args.yes || args.dry_run, AskAnew::Once, || {
         let held = client.plan_revocations(sheet.rows.clone())?;
+        latest = Some(held.clone());
         let plan = &held.shown;
         let unknown = plan.left_out.iter().filter(|one| one.why == BatchObstacle::Unknown);
         reader::refuse(
@@ -75,6 +77,13 @@ pub fn revoke_all(context: &Context, args: &RevokeAll) -> Result<Exit> {
         let text = format!("{}\n{question}", account(&names, plan, &row_of, to_do));
         Ok(Question { gist, ..Question::new(held, text) })
     })?;
+    // After a second change nobody is asked again. The result tells of it, but no key is revoked that was not shown.
+    let agreed: BTreeSet<_> = held.shown.to_revoke.iter().copied().collect();
+    match latest {
+        Some(now) if now.shown.to_revoke.iter().all(|key| agreed.contains(key)) => held = now,
+        Some(now) => held.shown.later_keys = now.shown.later_keys,
+        None => {}
+    }
     let plan = &held.shown;
     let signs = !args.dry_run && !plan.to_revoke.is_empty();
     if signs {
@@ -118,7 +127,8 @@ fn unread_keys(client: &mut Client, sheet: &Sheet<Key>) -> Result<Vec<(usize, St
     let mut mistakes = Vec::new();
     for UnreadCell { row, column, text, has_line_break } in &sheet.unread.cells {
         // These name sponsors, and a thief can choose a label or a team's name that has a key in it.
-        if !has_line_break && column.as_deref().is_some_and(listing::is_a_column) {
+        let may_hold_keys = column.as_deref().is_some_and(listing::is_a_column);
+        if may_hold_keys && !has_line_break {
             continue;
         }
         let runs = text.split(|c: char| !c.is_ascii_hexdigit()).filter(|run| run.len() >= MIN_DIGITS);
@@ -129,7 +139,10 @@ fn unread_keys(client: &mut Client, sheet: &Sheet<Key>) -> Result<Vec<(usize, St
                 Some(_) if digits.len() < 64 && client.keys(&digits)?.is_empty() => continue,
                 Some(column) => format!("in {column:?}, which is not read"),
             };
-            let cure = "give it a row of its own in the column `key`, or delete it";
+            let cure = match may_hold_keys {
+                true => "take the line break or the stray quotes out of that row",
+                false => "give it a row of its own in the column `key`, or delete it",
+            };
             mistakes.push((*row, format!("the key {digits:.16} is {place}; {cure}")));
         }
     }

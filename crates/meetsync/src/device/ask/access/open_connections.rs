@@ -20,6 +20,7 @@ impl Device {
         }
         // A catch-up that ends after the reading has brought enrollments that the reading lacks.
         let was_caught_up = self.store().is_caught_up();
+        let agreements = self.0.agreements.lock().clone();
         // A store that may lack some revocations is still right about those that it holds.
         let trust = self.0.ledger.read()?;
         let has_ended = match trust.expected_standing(key)? {
@@ -30,7 +31,11 @@ impl Device {
             Standing::Unknown => {
                 self.stored_trust()?;
                 let is_awaited = trust.awaited(|fact| Ok(fact.key() == Some(*key)))?.is_some();
-                was_caught_up && self.store().is_caught_up() && !is_awaited
+                // A whole store can catch up from a snapshot, which may be older than the enrollment.
+                let view = trust.view();
+                let has_met = agreements.age(view.generation(), self.0.platform.clock.uptime()).is_some();
+                let is_explained = has_met || view.keep().is_some() || view.was_itself_rebuilt();
+                was_caught_up && self.store().is_caught_up() && is_explained && !is_awaited
             }
         };
         if has_ended { Ok(true) } else { self.stored_trust().map(|_| false) }

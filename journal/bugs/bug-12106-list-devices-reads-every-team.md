@@ -1,0 +1,11 @@
+# Bug 12106: `list devices --scope` reads the teams of every region
+
+Status: open (cost). `list devices` reads every team's roster, even with `--scope`. So a stolen admin who signs rosters for tens of thousands of made-up teams slows that command by a second or more in every region, until she is revoked and the store is compacted.
+
+**Found by** an independent check of the fixes that followed release 0.3.0. It was bred by the fix of [bug 11413](bug-11413-lists-leave-out-what-is-held.md).
+
+With 40,000 made-up teams in another region, a list of two keys took 1.17 s instead of 0.01 s, in a debug build.
+
+**Cause.** A device's teams can lie outside the listed scope, so the command pages through all teams.
+
+**Why it is open.** A cure needs an index from keys to teams, or a bound that makes the column `teams` incomplete again. It has no marked test, since only its time shows it.
