@@ -86,6 +86,8 @@ pub fn sharing(
     }
     device.share_second_copy(&Folder::read_only(second_folder)?, second_disk.clone())?;
     drop(device);
+    // The second folder was made for this store, which must not be taken for one that has replaced another there.
+    fs::remove_file(folder.store().join("provisioned"))?;
 
     let name = home_name(credentials);
     fs::copy(folder.store().join(&name), path.join(SECOND_FOLDER).join(&name))?;
