@@ -942,6 +942,17 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11011](bug-11011-a-restored-admin-undoes-her-own-removal.md) | After a restore, `handover recover` undid the admin's own removal | fixed. |
 | [11012](bug-11012-a-busy-store-takes-itself-for-an-old-copy.md) | Beside a failing second disk, a busy store believed that it had lost facts | fixed. |
 | [11013](bug-11013-a-removal-that-a-full-subtree-declined-is-given-up.md) | A removal that a full subtree has declined is given up after a period | open (wrong yes) |
+| [11014](bug-11014-every-device-of-a-lab-fleet-has-a-gap.md) | Every device of a lab's fleet began with a gap | fixed. |
+| [11015](bug-11015-phones-allow-removed-members-behind-an-old-depot.md) | Upgraded phones allow removed members behind a depot of 0.3.0 | open (wrong yes) |
+| [11016](bug-11016-phones-allow-where-only-the-depot-cannot-list.md) | A phone allows removed members where only the depot cannot list the teams | open (wrong yes) |
+| [11017](bug-11017-a-handover-that-comes-with-the-revocation.md) | A handover that comes with the revocation ends the wait for a whole witness | open (wrong yes) |
+| [11018](bug-11018-a-raised-region-stays-refused-for-a-period.md) | A raised region stays refused for a period | open (stall) |
+| [11019](bug-11019-recipients-on-a-new-or-compacted-phone.md) | `recipients` refuses a kept team on a new or compacted phone | open (stall) |
+| [11020](bug-11020-a-deleted-ballast-grows-back-at-once.md) | A deleted ballast grows back into the last free block | fixed. |
+| [11021](bug-11021-a-thawed-disk-says-yes-before-the-revocation.md) | A device says yes at the thaw of its disk, before it has read the revocation | open (wrong yes) |
+| [11022](bug-11022-a-stand-in-marker-treats-an-admin-as-revoked.md) | A stand-in marker treats an honest admin as revoked | open (wrong answer) |
+| [11023](bug-11023-a-start-of-the-previous-release-ends-a-quiet-wait.md) | One start of release 0.3.0 ends the wait for a lost roster | open (wrong yes) |
+| [11024](bug-11024-a-provisioning-on-failing-disks-opens-the-gap.md) | A provisioning during which both disks fail leaves the gap open | open (stop) |
 | [11100](bug-11100-a-failed-read-drops-a-removal.md) | A failed read dropped a verified removal without a trace | fixed. |
 | [11101](bug-11101-an-unsaved-list-is-forgotten.md) | A restart forgot a removal that a full disk had declined in an import | fixed. |
 | [11102](bug-11102-a-gap-whose-cure-does-not-work.md) | The gap outlasted its cure after a restart, or after an import of several parts | fixed. |
@@ -996,7 +1007,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11416](bug-11416-an-old-daemon-is-called-a-wrong-path.md) | After an upgrade, commands blamed the API | fixed. |
 | [11417](bug-11417-one-nickname-too-many.md) | One nickname too many made all nicknames unusable | fixed. |
 | [11418](bug-11418-false-statements-about-the-tools.md) | False statements about the tools | fixed. |
-| [11419](bug-11419-a-killed-rescue-is-not-finished.md) | A rescue that was killed was not finished by running `enroll` again | fixed. |
+| [11419](bug-11419-a-killed-rescue-is-not-finished.md) | A rescue that was killed was not finished by running `enroll` again | open (stall) |
 | [11500](bug-11500-two-revocations-at-one-moment.md) | A revocation that had been reported was not stored, if another of its key overtook it | fixed. |
 | [11501](bug-11501-the-judge-believed-a-revocations-date.md) | The judge took a revocation's date for the time of its signing | fixed. |
 | [11502](bug-11502-the-judge-and-a-cut-survey.md) | The judge let no cut meeting catch a whole device up | fixed. |
@@ -1050,5 +1061,12 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11918](bug-11918-following-checks-no-room.md) | Devices that follow a deputy check no room | open (stall) |
 | [11919](bug-11919-a-phone-awaits-a-replaced-roster.md) | A phone awaits a roster that it had no room for, although a higher one has come | open (stall) |
 | [12000](bug-12000-a-wait-for-held-back-rosters-stopped-every-root.md) | A wait for held-back rosters could stop the teams below every root | fixed. |
+| [12100](bug-12100-a-second-enroll-lists-a-removed-device.md) | A second `enroll` listed a device that an admin had left out | fixed. |
+| [12101](bug-12101-a-named-version-collides-with-a-lost-roster.md) | `roster sign --version` asked nothing about a roster that was known to be lost | fixed. |
+| [12102](bug-12102-an-older-snapshot-ends-honest-logins.md) | A provision from an older snapshot ended honest logins | fixed for a snapshot that is verified, as one from a stick is. |
+| [12103](bug-12103-revoke-all-refuses-a-note-of-two-lines.md) | `revoke-all` refused the program's own list with a note of two lines | fixed. |
+| [12104](bug-12104-revoke-all-hides-a-second-change.md) | `revoke-all` did not tell of a second change | fixed. |
+| [12105](bug-12105-made-up-teams-hide-cut-off-teams.md) | A stolen admin's made-up teams hid cut-off teams from `fleet` | fixed. |
+| [12106](bug-12106-list-devices-reads-every-team.md) | `list devices --scope` reads the teams of every region | open (cost) |
 
 <!-- to here -->

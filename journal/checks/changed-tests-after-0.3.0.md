@@ -47,6 +47,19 @@ An independent check read every change from `bb997f42` until `c1065cb1` to an ex
 | Three tests expect `team` and `version` in `FactAwaited`, and others compare `Obstacle` or read through `Device::read` | Accepted. As strict |
 | The radios' mock node and shared instance, and the set-ups of `test_console_time.py` and `many_heads.rs` | Accepted. They do what they did, and more |
 
+## Later changes
+
+The first four had one reader besides their author, who read the code and ran nothing. The others had none.
+
+| change | verdict |
+| --- | --- |
+| The judge knows that an awaited revocation holds under a key's other live sponsors | Accepted. It is the rule of bug 11800, and the same evidence is demanded |
+| The judge allows a wait for the signer of any awaited fact, once the list may be full and a subtree has declined something | **Doubted.** It does not model which entry is pushed out, so it could excuse a needless refusal in such a run. It excuses no yes |
+| The judge allows a wait for an acknowledged roster that was damaged before it had read it | Accepted. The roster must be owed, damaged and not held |
+| The operator gives up lost rosters unless the device refuses for another reason | Accepted. She now declares only if every waiting team waits for a lost roster |
+| `nor_in_a_provisioning` passes over four runs that open the gap | **Weaker.** It is open as bug 11024 |
+| Three process tests expect the new words of the refusal, with the version. `test_earlier_keys.py` meets a peer before it asks. `own-answer.test.js` waits for the exact heading, since "If it is revoked" matched too | Not read |
+
 ## The promises
 
 | change | verdict |

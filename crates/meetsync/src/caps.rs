@@ -147,6 +147,7 @@ pub struct Caps {
     /// A thief can make every page of its own differ by one head. So beyond their first bytes, the lists of later pages
     /// may take only this percentage of the bytes of facts that have crossed, until nothing else is left.
     pub first_list_bytes: u64,
+    /// That percentage.
     pub list_bytes_percent: u64,
     /// If a sketch of the heads would need more cells, whole pages are listed.
     pub head_sketch_cells: usize,

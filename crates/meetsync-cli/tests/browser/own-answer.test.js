@@ -80,7 +80,7 @@ for (const [how, leave] of Object.entries({ cancel: (page) => tap(page, "Cancel"
     await page.locator("dialog .whole-key").waitFor();
     assert.match(await textOf(page, "dialog"), /Enough guardians have agreed/);
     await confirm(page, "Revoke for good");
-    await sees(page, "It is revoked");
+    await page.getByText("It is revoked", { exact: true }).waitFor();
     assert.equal(sam.outcome("explain", alma.key).standing, "revoked");
     await page.finish();
   });

@@ -130,6 +130,7 @@ class EarlierKeys(ProcessTest):
     def test_revoking_the_old_key_names_the_new_one_and_leaves_it_to_a_person(self):
         new = self.move_to(self.sol)
         self.gather()
+        self.alma.serve().meet(self.root)
         named = {"keys": [new], "is_complete": True}
         self.assertEqual(self.alma.ok("revoke", self.old, "--for-later", "--yes").get("later_keys"), named)
         self.assertEqual(self.root.ok("revoke", self.old, "--yes").get("later_keys"), named)

@@ -58,7 +58,7 @@ class SignedAnew(LostRemoval):
     def test_the_refusals_cure_works_for_an_admin_that_never_had_it(self):
         self.lose(self.sign(self.alma.key))
         for _ in range(2):
-            self.assertIn("again until its version is above the missing one", self.answer_after_a_meeting())
+            self.assertIn("have an admin sign a version above 2", self.answer_after_a_meeting())
             self.root.ok("roster", "sign", TEAM, self.alma.key, "--even-if-stale")
         self.assertEqual(self.answer_after_a_meeting(), "denied")
 

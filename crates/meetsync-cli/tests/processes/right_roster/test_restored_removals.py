@@ -15,7 +15,7 @@ class RestoredRemoval(LostRemoval):
         shutil.rmtree(store)
         lose_it(backup, store)
         self.alma.serve().meet(self.root)
-        self.assertIn("again until its version is above the missing one", self.answer_after_a_meeting())
+        self.assertIn("have an admin sign a version above 2", self.answer_after_a_meeting())
         self.root.ok("add", self.home / "removal")
         self.assertEqual(self.answer_after_a_meeting(), "denied")
 

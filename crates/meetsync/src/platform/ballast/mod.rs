@@ -128,7 +128,9 @@ impl Ballast {
         }
         let (held, size) = (self.held_bytes.load(Relaxed), self.full_size(size));
         // The unnamed pieces come first, and do not wait for room to spare, since the named ones may hold no room at all.
-        let lacks_unnamed = held < self.found_bytes + self.unnamed_part(self.found_bytes) && !self.has_lent();
+        // Less than was found means that pieces have been deleted for their room.
+        let with_unnamed = self.found_bytes + self.unnamed_part(self.found_bytes);
+        let lacks_unnamed = (self.found_bytes..with_unnamed).contains(&held) && !self.has_lent();
         let may_grow = |free| {
             (lacks_unnamed && free >= PIECE_BYTES)
                 || (self.has_room_to_grow(free) && (free < ROOMY_BYTES || now >= self.unhurried_from))

@@ -142,6 +142,21 @@ fn files_that_somebody_has_deleted_count_as_no_room_and_come_back_with_it() {
 }
 
 #[test]
+fn it_does_not_take_back_the_room_for_which_it_was_deleted() {
+    let disk = FaultyDisk::default();
+    with_ballast(&disk, BALLAST).tidy();
+    let phone = on_a_full_disk(&disk);
+    for piece in disk.list().unwrap().iter().filter(|it| it.starts_with("ballast-")) {
+        disk.remove(piece).unwrap();
+    }
+    disk.leave_free(0);
+    assert!(phone.status().unwrap().disk_full);
+    disk.leave_free(RESERVE);
+    phone.tidy();
+    assert_eq!(ballast_bytes(&disk), 0);
+}
+
+#[test]
 fn a_power_loss_while_it_gives_up_room_loses_no_acknowledged_fact() {
     for step in 0.. {
         let disk = FaultyDisk::new(fastrand::Rng::with_seed(step as u64));
