@@ -49,7 +49,7 @@ An independent check read every change from `bb997f42` until `c1065cb1` to an ex
 
 ## Later changes
 
-The first four had one reader besides their author, who read the code and ran nothing. The others had none.
+The first five had one reader besides their author, who read the code and ran nothing. The others had none.
 
 | change | verdict |
 | --- | --- |
@@ -57,6 +57,7 @@ The first four had one reader besides their author, who read the code and ran no
 | The judge allows a wait for the signer of any awaited fact, once the list may be full and a subtree has declined something | **Doubted.** It does not model which entry is pushed out, so it could excuse a needless refusal in such a run. It excuses no yes |
 | The judge allows a wait for an acknowledged roster that was damaged before it had read it | Accepted. The roster must be owed, damaged and not held |
 | The operator gives up lost rosters unless the device refuses for another reason | Accepted. She now declares only if every waiting team waits for a lost roster |
+| `test_the_key_gets_its_place_and_its_nickname` is marked, with the same body | Accepted. Bug 11419 is open again, since its fix bred a worse one |
 | `nor_in_a_provisioning` passes over four runs that open the gap | **Weaker.** It is open as bug 11024 |
 | Three process tests expect the new words of the refusal, with the version. `test_earlier_keys.py` meets a peer before it asks. `own-answer.test.js` waits for the exact heading, since "If it is revoked" matched too | Not read |
 
