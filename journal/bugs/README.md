@@ -954,6 +954,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11023](bug-11023-a-start-of-the-previous-release-ends-a-quiet-wait.md) | One start of release 0.3.0 ends the wait for a lost roster | open (wrong yes) |
 | [11024](bug-11024-a-provisioning-on-failing-disks-opens-the-gap.md) | A provisioning during which both disks fail leaves the gap open | open (stop) |
 | [11025](bug-11025-a-handover-keeps-a-quiet-wait-alive.md) | A handover keeps the wait for a lost roster alive | fixed. |
+| [11026](bug-11026-a-refusal-names-a-declined-revocation.md) | A refusal names a declined revocation that the judge cannot explain | open (cost) |
 | [11100](bug-11100-a-failed-read-drops-a-removal.md) | A failed read dropped a verified removal without a trace | fixed. |
 | [11101](bug-11101-an-unsaved-list-is-forgotten.md) | A restart forgot a removal that a full disk had declined in an import | fixed. |
 | [11102](bug-11102-a-gap-whose-cure-does-not-work.md) | The gap outlasted its cure after a restart, or after an import of several parts | fixed. |

@@ -4,9 +4,9 @@ This counts the bug files numbered from 11000 to 12106, by their status lines on
 
 | | bugs |
 | --- | --- |
-| Filed | 141 |
+| Filed | 142 |
 | Fixed | 102, and the older bugs 371 and 10001 |
-| Open | 38, of which 11 are a wrong yes |
+| Open | 39, of which 11 are a wrong yes |
 | Under limit A | 1 |
 
 Three independent checks of release 0.3.0 found 15 of them, and three checks of the fixes found 17. Most others come from the issues.

@@ -29,6 +29,7 @@ The test was repeated unchanged, six or seven fleets at once, with debug builds,
 | `bb997f42` | 55 to 95 | 153 | 3 | 0 |
 | `1db577a7` | 85 to 110 | 42 | 0 | 9 |
 | a working copy just before `0148c030` | 95 to 145 | 52 | 0 | 5 |
+| `2ca7d8ee`, ten at once and no builds | 43 to 63 | 100 | 1, which is [open](../bugs/bug-11026-a-refusal-names-a-declined-revocation.md) | 0 |
 
 To meet the rarer kinds, another 107 fleets had eight times as many cut links, and more wipes and revocations. Those found two new mistakes, and none of the old kinds. So those were staged by hand on real daemons.
 
