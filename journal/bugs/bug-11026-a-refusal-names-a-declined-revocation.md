@@ -1,11 +1,15 @@
 # Bug 11026: a refusal names a declined revocation that the judge cannot explain
 
-Status: open (cost). In 1 of 100 short runs of the history checker, a device refused one question as `revocation_declined`, and the judge found no cause for that reason. No answer was wrong. The suite can fail by chance for it.
+Status: fixed.
 
-**Found by** [repeating that run](../checks/repeating-the-real-run.md), in `test_they_hold_for_new_and_partial_devices`.
+**Found by** [repeating the short run of the history checker](../checks/repeating-the-real-run.md), where it showed in 1 of 100 fleets. A device with room was asked for a roster, took 0.7 s, and refused as `revocation_declined`. It named a stolen admin whom it knew as revoked three seconds later. No answer was wrong, but the reason was false.
 
-The device `1-standby` was asked for the roster of `north/team-4`, and named the key of the fleet's stolen admin `0-stolen`. Three seconds later its log shows that it knew that key as revoked. The judge allows this reason only if the device has lacked room and the key may be revoked.
+**Cause.** A revocation that is in force ahead of its commit counts as unstored. A question that was refused for one waited for that commit, and asked once more. If another revocation had come ahead during the wait, the second refusal was returned, and blamed the disk. Release 0.3.0 has the same code, so no fix bred it.
 
-**Cause.** Not traced. Either the product or the judge may be wrong. The symptom is not among those of release 0.3.0, so a later fix may have bred it.
+The record does not show which revocations were ahead. This cause was found by reading, and the test gives the same refusal for the same question.
 
-**Test.** None that shows it at will.
+**Fix.** A question waits again as long as its refusal names a key whose revocation is only ahead. That ends, since only the keys that the answer rests on can cause it, each of them once.
+
+**Test.** `a_question_waits_for_one_that_came_while_it_waited_for_another`.
+
+**Left.** `status` and the commands that sign wait only once, so they can show that reason for a moment. Waiting until none is ahead would let a flood of revocations stall them.

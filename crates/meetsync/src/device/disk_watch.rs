@@ -20,8 +20,24 @@ pub(super) struct DiskWatch(Vec<Arc<Writes>>);
 /// The calls that change one disk.
 struct Writes {
     clock: Arc<dyn Clock>,
-    /// How many are under way, and the uptime since which none of them has returned.
-    waiting: Mutex<(usize, Duration)>,
+    waiting: Mutex<Waiting>,
+}
+
+/// The times are uptimes.
+#[derive(Clone, Copy, Default)]
+struct Waiting {
+    /// How many calls are under way.
+    count: usize,
+    /// Since when none of them has returned.
+    since: Duration,
+    /// When the disk last went on after it had hung.
+    went_on: Duration,
+}
+
+impl Waiting {
+    fn hangs(&self, now: Duration) -> bool {
+        self.count > 0 && now.saturating_sub(self.since) >= HANGS_AFTER
+    }
 }
 
 /// A disk or one of its files.
@@ -42,9 +58,15 @@ impl DiskWatch {
     }
 
     pub fn does_any_hang(&self) -> bool {
+        self.0.iter().any(|writes| writes.waiting.lock().hangs(writes.clock.uptime()))
+    }
+
+    /// Whether a disk holds up an intake that `began` at that uptime. After a hang, the intake gets the time that any
+    /// other has before a disk counts as hung. Without that bound, a peer could keep the refusal up with its meeting.
+    pub fn holds_up(&self, began: Duration) -> bool {
         self.0.iter().any(|writes| {
-            let (count, since) = *writes.waiting.lock();
-            count > 0 && writes.clock.uptime().saturating_sub(since) >= HANGS_AFTER
+            let (waiting, now) = (*writes.waiting.lock(), writes.clock.uptime());
+            waiting.hangs(now) || began < waiting.went_on && now < waiting.went_on + HANGS_AFTER
         })
     }
 }
@@ -53,12 +75,13 @@ impl<T: ?Sized> Watched<T> {
     fn write<R>(&self, call: impl FnOnce(&T) -> R) -> R {
         let Writes { clock, waiting } = &*self.writes;
         match &mut *waiting.lock() {
-            first @ (0, _) => *first = (1, clock.uptime()),
-            (count, _) => *count += 1,
+            Waiting { count: count @ 0, since, .. } => (*count, *since) = (1, clock.uptime()),
+            Waiting { count, .. } => *count += 1,
         }
         let result = call(&self.inner);
-        let (count, since) = &mut *waiting.lock();
-        (*count, *since) = (*count - 1, clock.uptime());
+        let (mut waiting, now) = (waiting.lock(), clock.uptime());
+        let went_on = if waiting.hangs(now) { now } else { waiting.went_on };
+        *waiting = Waiting { count: waiting.count - 1, since: now, went_on };
         result
     }
 

@@ -10,7 +10,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -154,16 +154,19 @@ fn destroy(disk: &dyn Disk) -> bool {
 }
 
 impl Ledger {
-    /// To be called before the device can learn anything that may end or narrow an answer.
-    pub(crate) fn begin_intake(&self) {
-        self.open_intakes.fetch_add(1, Ordering::SeqCst);
+    /// To be called before the device can learn anything that may end or narrow an answer. Returns the uptime.
+    #[must_use]
+    pub(crate) fn begin_intake(&self) -> Duration {
+        let now = self.options.clock.uptime();
+        self.open_intakes.lock().push(now);
         self.note.iter().for_each(Note::begin);
         self.remove_note();
+        now
     }
 
-    /// Whether something may be arriving that has not had its effect yet.
-    pub(crate) fn is_taking_in(&self) -> bool {
-        self.open_intakes.load(Ordering::SeqCst) > 0
+    /// The uptime since which something may be arriving that has not had its effect yet.
+    pub(crate) fn taking_in_since(&self) -> Option<Duration> {
+        self.open_intakes.lock().iter().min().copied()
     }
 
     pub(crate) fn remove_note(&self) {
@@ -187,8 +190,12 @@ impl Ledger {
     }
 
     /// To be called once all that it has learnt has had its effect, also on the agreements.
-    pub(crate) fn end_intake(&self) {
-        self.open_intakes.fetch_sub(1, Ordering::SeqCst);
+    pub(crate) fn end_intake(&self, began: Duration) {
+        let mut open = self.open_intakes.lock();
+        if let Some(place) = open.iter().position(|it| *it == began) {
+            open.swap_remove(place);
+        }
+        drop(open);
         if self.note.as_ref().is_some_and(Note::end) {
             self.store().notify();
         }
@@ -196,9 +203,9 @@ impl Ledger {
 
     /// If `intake` panics, no note is ever written again.
     pub(crate) fn without_note<T>(&self, intake: impl FnOnce() -> T) -> T {
-        self.begin_intake();
+        let began = self.begin_intake();
         let result = intake();
-        self.end_intake();
+        self.end_intake(began);
         result
     }
 }

@@ -107,13 +107,16 @@ impl Device {
         team: Option<&Scope>,
         mut question: impl FnMut(&AnswerContext<'d>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let settled = self.settled()?;
-        match self.ask_in(&settled, key, team, &mut question) {
-            Err(Error::Stale(_)) if settled.is_any_ahead() => {
-                self.0.ledger.settle_ahead()?;
-                self.ask_in(&self.settled()?, key, team, question)
+        let mut has_waited = false;
+        loop {
+            let settled = self.settled()?;
+            match self.ask_in(&settled, key, team, &mut question) {
+                Err(Error::Stale(_)) if !has_waited && settled.is_any_ahead() => has_waited = true,
+                // It came during the wait. Only the keys that the answer rests on can do that, each of them once.
+                Err(Error::Stale(why)) if settled.blames_disk_for_one_ahead(&why) => {}
+                answer => return answer,
             }
-            answer => answer,
+            self.0.ledger.settle_ahead()?;
         }
     }
 

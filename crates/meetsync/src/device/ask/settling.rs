@@ -16,6 +16,7 @@ pub(super) struct Settled<'d> {
     agreements: Agreements,
     was_caught_up: bool,
     unconfirmed_keys: Subtree,
+    is_news_held_up: bool,
     trust: LedgerView<'d>,
 }
 
@@ -26,6 +27,8 @@ impl Device {
     pub(super) fn settled(&self) -> Result<Settled<'_>, Error> {
         self.check_process()?;
         let ledger = &self.0.ledger;
+        // An intake that has ended by now has had its effect on all that is read below.
+        let is_news_held_up = ledger.taking_in_since().is_some_and(|began| self.0.disk_watch.holds_up(began));
         // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
         let independent_witness = ledger.stamps().independent_witness();
         let agreements = self.0.agreements.lock().clone();
@@ -33,7 +36,15 @@ impl Device {
         let (was_caught_up, unconfirmed_keys) = self.store().catching_up();
         let trust = self.read_with(|| self.settled_trust())?;
         let unconfirmed_keys = unconfirmed_keys.unwrap_or_default();
-        Ok(Settled { device: self, independent_witness, agreements, was_caught_up, unconfirmed_keys, trust })
+        Ok(Settled {
+            device: self,
+            independent_witness,
+            agreements,
+            was_caught_up,
+            unconfirmed_keys,
+            is_news_held_up,
+            trust,
+        })
     }
 
     /// The verdicts as they stand, and what they lack. It first waits for the revocations that are ahead of their commit.
@@ -78,6 +89,11 @@ impl<'d> Settled<'d> {
         self.trust.is_any_ahead()
     }
 
+    /// Whether `why` blames the disk for a revocation that is only ahead of its commit.
+    pub fn blames_disk_for_one_ahead(&self, why: &Staleness) -> bool {
+        matches!(why, Staleness::RevocationDeclined { key } if self.trust.is_ahead_on(&[*key]))
+    }
+
     pub fn has_team_agreements(&self) -> bool {
         !self.agreements.team_agreements.is_empty()
     }
@@ -106,7 +122,7 @@ impl<'d> Settled<'d> {
             unconfirmed_keys: self.unconfirmed_keys.clone(),
             suspects: Vec::new(),
             is_only_briefed: !self.was_caught_up,
-            is_news_held_up: device.0.ledger.is_taking_in() && device.0.disk_watch.does_any_hang(),
+            is_news_held_up: self.is_news_held_up,
             has_lost_past: matches!(self.independent_witness, IndependentWitness::AwaitedOnSnapshot(_)),
         };
         if self.independent_witness != IndependentWitness::Had {

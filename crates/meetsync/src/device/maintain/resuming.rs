@@ -43,12 +43,11 @@ impl LeftNote {
 }
 
 /// There is no note while one of these exists. A session shares it with its workers, which may outlive it.
-pub(in crate::device) struct OpenMeeting(Device);
+pub(in crate::device) struct OpenMeeting(Device, Duration);
 
 impl OpenMeeting {
     pub fn on(device: &Device) -> Arc<Self> {
-        device.0.ledger.begin_intake();
-        Arc::new(Self(device.clone()))
+        Arc::new(Self(device.clone(), device.0.ledger.begin_intake()))
     }
 }
 
@@ -56,7 +55,7 @@ impl Drop for OpenMeeting {
     fn drop(&mut self) {
         // A panic may have come between declining a fact and narrowing the agreements.
         if self.0.check_process().is_ok() && !std::thread::panicking() {
-            self.0.0.ledger.end_intake();
+            self.0.0.ledger.end_intake(self.1);
         }
     }
 }

@@ -186,3 +186,26 @@ fn no_yes_is_given_while_a_hanging_disk_holds_up_what_arrives() {
     let _meeting = tablet.device.meet(Side::Listener).unwrap();
     assert!(ask().unwrap());
 }
+
+#[test]
+fn nor_when_that_disk_goes_on_before_what_arrived_has_been_read() {
+    let net = Network::new();
+    let (team, tablet) = (&net.teams[1], Tablet::new(&net, &net.teams[2][0], &[], settings()));
+    dock(&tablet.device, &net.device(&net.root, &[]));
+    give(&tablet.device, &[net.roster(&team[0], 1, team)]);
+    let ((is_frozen, frozen), (thaw, thawed)) = (mpsc::channel(), mpsc::channel::<()>());
+    tablet.store.interrupt_next_index(Some(Box::new(move || _ = is_frozen.send(()).map(|()| thawed.recv()))));
+    let ask = || tablet.device.is_trusted(&team[3].key());
+    let _held_up = thread::scope(|scope| {
+        scope.spawn(|| tablet.device.release_memory());
+        frozen.recv().unwrap();
+        let meeting = tablet.device.meet(Side::Listener).unwrap();
+        net.clock.advance(Duration::from_secs(14));
+        drop(thaw);
+        meeting
+    });
+    let answer = ask();
+    assert!(matches!(answer, Err(Error::Stale(Staleness::NoRoom { subtree: None }))), "{answer:?}");
+    net.clock.advance(Duration::from_secs(10));
+    assert!(ask().unwrap(), "a peer that keeps its meeting open stops no answer");
+}
