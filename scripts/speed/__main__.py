@@ -3,6 +3,7 @@
     python3 scripts/speed prepare CHECKOUT    build it and its worlds. Also do this checkout, whose lab supplies links
     python3 scripts/speed measure CHECKOUT    print each figure, with its target in brackets
     python3 scripts/speed meetings            the same for meetings on the standard link, between any two programs
+    python3 scripts/speed time FILE...        print where the time went in runs of the row `late`, from their late.jsonl
     python3 scripts/speed page                write bench/results/README.md and its plots from the data there
 
 Measuring needs Linux and `cc`, and the page needs matplotlib. A wrong answer gives exit code 1, and a missed target does
@@ -19,6 +20,7 @@ import sys
 from pathlib import Path
 
 import meetings
+import phases
 from measure import ROUNDS, Record, measure, measure_meetings, prepare
 from stage import FULL_WORLD, HOME, SMALL_WORLD, Subject
 
@@ -57,6 +59,8 @@ def arguments() -> argparse.ArgumentParser:
         step.add_argument("--commit", help="what the record calls the program; `measure` asks git otherwise")
         step.add_argument("--variant", metavar="WORDS", help="what the record calls a special build or setting")
         step.add_argument("--machine", default=platform.node(), metavar="NAME", help="what the record calls this machine")
+    timing = steps.add_parser("time")
+    timing.add_argument("files", nargs="+", type=Path, metavar="FILE", help="a run leaves one in target/compare/speed/late")
     steps.add_parser("page")
     return parser
 
@@ -73,6 +77,9 @@ def main() -> bool:
         import page
 
         page.write()
+        return True
+    if given.step == "time":
+        print(phases.table(given.files))
         return True
     if given.facts < SMALL_WORLD:
         parser.error(f"--facts must be at least {SMALL_WORLD}")

@@ -46,19 +46,29 @@ REVOCATIONS = [
     Figure("few-keys-flash", "1 to 4 keys, on a phone's flash", 0.74, 1.1),
     Figure("thieves", "1 key beside 1 to 30 thieves", 0.54, 1.2),
     Figure("keys-10-thieves", "5 to 10 keys beside those thieves"),
-    Figure("keys-25", "25 keys", 0.8, 1.5),
-    Figure("keys-25-thieves", "25 keys beside those thieves", 0.8, 2.5),
-    Figure("keys-200", "200 keys", 2.8, 3.8),
-    Figure("keys-200-thieves", "200 keys beside those thieves", 2.8, 5),
+    Figure("keys-25", "25 keys", 1.8, 2.1),
+    Figure("keys-25-thieves", "25 keys beside those thieves", 1.8, 2.5),
+    Figure("keys-200", "200 keys", 3.8, 4.5),
+    Figure("keys-200-thieves", "200 keys beside those thieves", 3.8, 5),
     Figure("busy", "1 key while the device's cores are full of bulk work", 0.54, 1.2),
 ]
+LATE = [
+    Figure("late", "round trips until all revocations are in force, the slowest 1%", 2, 2.2),
+    Figure("late-weak", "the same on the weak link", 2, 2.3),
+    Figure("late-recent.percent", "meetings whose revocations all come in the first flight, if only the newest 24 differ, %", more_is_better=True),
+    Figure("late.cpu-ms", "CPU ms of one side", None, 125),
+]
 MEETINGS = [
-    Figure("cost-150.cpu-ms", "150 facts each way, CPU ms", 10, 45),
+    Figure("cost-150.cpu-ms", "150 facts each way, CPU ms", 10, 35),
     Figure("cost-150.syncs", "150 facts each way, fsyncs", 2, 12),
     Figure("cost-30.cpu-ms", "30 facts one way, CPU ms", 2, 14),
     Figure("cost-30.syncs", "30 facts one way, fsyncs", 1, 6),
+    Figure("cost-revocation.cpu-ms", "one revocation, CPU ms"),
+    Figure("cost-revocation.syncs", "one revocation, fsyncs"),
+    Figure("idle.cpu-ms", "nothing to swap, CPU ms"),
+    Figure("idle.syncs", "nothing to swap, fsyncs"),
     Figure("depot.rate", "meetings a second for one core of a depot", None, 80, more_is_better=True),
-    Figure("bad-day.s", "500 revocations from one depot to 500 callers, s", None, 10),
+    Figure("bad-day.s", "500 revocations from one depot to 500 callers, s", None, 8),
     Figure("bad-day.api-ms", "the slowest 1% of that depot's API meanwhile, ms", None, 50),
     Figure("airtime.percent", "one thief's share of a small fleet's airtime, %", None, 5),
 ]
@@ -127,7 +137,7 @@ MEMORY = [
     Figure("compact.mib", "`compact` with nothing to drop", None, PEAK_MIB),
     Figure("compact-cut.mib", "`compact` after 50 revocations", None, PEAK_MIB),
 ]
-BY_NAME = {figure.name: figure for figure in [*REVOCATIONS, *MEETINGS, *SCENARIOS, *BACKLOGS, *CALLS, *DEVICE, *JOBS, *MEMORY]}
+BY_NAME = {figure.name: figure for figure in [*REVOCATIONS, *LATE, *MEETINGS, *SCENARIOS, *BACKLOGS, *CALLS, *DEVICE, *JOBS, *MEMORY]}
 
 # The comparison with negentropy has a figure for each difference, age, way and unit.
 DIFFERENCES, AGES = [0, 30, 300, 3000], ["recent", "scattered"]

@@ -20,18 +20,23 @@ class Row:
     # The lab's --meetings and --pairs: in full, and in the quick form.
     full: tuple[int, int]
     quick: tuple[int, int]
-    # For each figure that has a target, the lab's name and ours. Revocations are judged by their slowest 1%.
+    # For each figure that is published, the lab's name and ours. For a spread of round trips, the lab's is what its
+    # names begin with. Without this, the row has one spread, under its own name.
     figures: dict[str, str] | None = None
     fsync_ms: int = 0
     # A line for the devices' config.toml.
     setting: str | None = None
     facts: int | None = None
+    # Further options of the lab.
+    options: tuple[str, ...] = ()
 
 
-def cost(facts: int) -> dict[str, str]:
-    return {"CPU ms": f"cost-{facts}.cpu-ms", "syncs": f"cost-{facts}.syncs"}
+def cost(row: str) -> dict[str, str]:
+    return {"CPU ms": f"{row}.cpu-ms", "syncs": f"{row}.syncs"}
 
 
+LATE = {"": "late", "weak link: ": "late-weak", "CPU ms of a side": "late.cpu-ms"}
+LATE_RECENT = {"in the first flight, %": "late-recent.percent"}
 BAD_DAY = {"seconds until all have the revocations": "bad-day.s", "slowest 1% of the API, ms": "bad-day.api-ms"}
 
 # A round's rows run side by side, each on cores of its own. They share a disk, so the first round has only light ones.
@@ -40,8 +45,10 @@ ROUNDS = [
         "few-keys": Row("few-keys", 6, (300, 3), (100, 2)),
         "few-keys-flash": Row("few-keys", 6, (300, 6), (60, 2), fsync_ms=10),
         "keys-25": Row("keys-25", 8, (300, 4), (60, 2)),
-        "cost-150": Row("cost-150", 4, (40, 1), (24, 1), cost(150)),
-        "cost-30": Row("cost-30", 4, (60, 1), (40, 1), cost(30)),
+        "cost-150": Row("cost-150", 4, (40, 1), (24, 1), cost("cost-150")),
+        "cost-30": Row("cost-30", 4, (60, 1), (40, 1), cost("cost-30")),
+        "cost-revocation": Row("cost-revocation", 2, (60, 1), (40, 1), cost("cost-revocation")),
+        "idle": Row("idle", 2, (100, 1), (60, 1), cost("idle")),
     },
     {
         "thieves": Row("thieves", 16, (300, 6), (45, 3)),
@@ -50,6 +57,10 @@ ROUNDS = [
     {
         "keys-200-thieves": Row("keys-200-thieves", 16, (300, 8), (15, 3)),
         "keys-200": Row("keys-200", 16, (300, 8), (14, 2)),
+    },
+    {
+        "late": Row("late", 16, (192, 16), (24, 2), LATE, fsync_ms=2),
+        "late-recent": Row("late", 16, (192, 16), (24, 2), LATE_RECENT, fsync_ms=2, options=("--oldest", "24")),
     },
     {
         "busy": Row("busy", 12, (300, 3), (50, 1)),
@@ -66,6 +77,7 @@ ROUNDS = [
     {"bad-day": Row("bad-day", 32, (1, 500), (1, 150), BAD_DAY, facts=100_000)},
 ]
 ROWS = {name: row for rows in ROUNDS for name, row in rows.items()}
+SPREAD = ["median", "slowest", "samples", "missed"]
 USUAL = [name for rows in ROUNDS[:-2] for name in rows]
 # The figures of the lab that the summary shows beside those with a target.
 BESIDE = {
@@ -110,13 +122,11 @@ class Setting:
             # Each pair's busy device has two cores to itself.
             pairs = max(1, min(pairs, len(stage.cores) // 4))
         flash = ["--fsync-ms", row.fsync_ms] if row.fsync_ms else []
-        more = [*flash, *(["--setting", row.setting] if row.setting else [])]
+        more = [*flash, *row.options, *(["--setting", row.setting] if row.setting else [])]
         stage = replace(stage, facts=row.facts or stage.facts)
         figures = self.bench(stage, row.name, "--meetings", self.meetings or meetings, "--pairs", pairs, *more)
-        if row.figures:
-            yield from ((ours, figures[theirs]) for theirs, ours in row.figures.items())
-        else:
-            yield name, {key: figures[key] for key in ["median", "slowest", "samples", "missed"]}
+        for theirs, ours in (row.figures or {"": name}).items():
+            yield ours, figures[theirs] if theirs in figures else {key: figures[theirs + key] for key in SPREAD}
         yield f"{name}.all", figures
 
     def rounds(self, only: list[str]) -> list[dict[str, Any]]:

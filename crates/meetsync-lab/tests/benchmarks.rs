@@ -43,10 +43,20 @@ fn revocations_are_timed_beside_thieves() {
 }
 
 #[test]
+fn whole_meetings_are_timed_beside_a_flood() {
+    let table = bench("meetings late --facts 4000 --meetings 4 --depth 100");
+    assert!(table.contains("| in the first flight") && table.contains("| weak link: slowest"), "{table}");
+}
+
+#[test]
 fn what_meetings_cost_is_measured() {
-    for (row, figure) in
-        [("cost-30", "| syncs"), ("depot --pairs 2", "meetings a second"), ("airtime", "thief's share")]
-    {
+    for (row, figure) in [
+        ("cost-30", "| syncs"),
+        ("cost-revocation", "| syncs"),
+        ("idle", "| CPU ms"),
+        ("depot --pairs 2", "meetings a second"),
+        ("airtime", "thief's share"),
+    ] {
         let table = bench(&format!("meetings {row} --facts 2000 --meetings 1"));
         assert!(table.contains(figure), "{table}");
     }

@@ -1,5 +1,6 @@
 //! A cached world, and new facts on top of it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::Bench;
 use super::usage::{Cost, timed};
-use crate::catalog::{CHARTER, Catalog, EnrollmentTerms, FactSet, ListRef, ScopeRef};
+use crate::catalog::{CHARTER, Catalog, EnrollmentTerms, FactRef, FactSet, ListRef, ScopeRef};
 use crate::world::{
     self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, Style, World, WorldSpec,
 };
@@ -24,7 +25,7 @@ pub struct Ground {
 }
 
 /// Signed facts, each after those that it names.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batch {
     pub facts: FactSet,
     pub bytes: Vec<Vec<u8>>,
@@ -109,6 +110,24 @@ impl Ground {
 }
 
 impl Batch {
+    /// The facts of `batches`, each once, in the catalog's order.
+    pub fn union<'a>(batches: impl IntoIterator<Item = &'a Self>) -> Self {
+        let all: BTreeMap<_, _> = batches.into_iter().flat_map(Self::iter).collect();
+        Self { facts: all.keys().collect(), bytes: all.into_values().cloned().collect() }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (FactRef, &Vec<u8>)> {
+        self.facts.iter().zip(&self.bytes)
+    }
+
+    /// Its first `count` facts, or all if it has fewer.
+    pub fn first(&self, count: usize) -> Self {
+        Self {
+            facts: self.facts.iter().take(count).collect(),
+            bytes: self.bytes.iter().take(count).cloned().collect(),
+        }
+    }
+
     pub fn append(&mut self, other: Self) {
         self.facts |= other.facts;
         self.bytes.extend(other.bytes);

@@ -27,12 +27,7 @@ struct Taking {
 
 impl Observation<'_> {
     pub(super) fn spent(&self) -> Option<ThreadTime> {
-        let (mut sum, mut sides) = (Spent::default(), 0);
-        for side in self.sides.iter().filter_map(|side| side.timing.as_ref()) {
-            sum += side.timing.spent;
-            sides += 1;
-        }
-        (sides > 0).then(|| ThreadTime::mean(sum, sides))
+        SideTiming::mean(self.sides.iter().filter_map(|side| side.timing.as_ref()))
     }
 
     /// `None` if the taker runs an earlier release, or had the revocation from another meeting.
@@ -43,11 +38,34 @@ impl Observation<'_> {
         };
         let (heard, taker) = (0..2).filter_map(last_taken).max()?;
         let side = &self.sides[taker];
-        let SideTiming { began, timing } = side.timing.as_ref()?;
-        let since_up = |at: Instant| ms(at.saturating_duration_since(*up));
+        side.timing.as_ref()?.phases(taker, side.began, heard, link, (*up, traffic))
+    }
+}
+
+impl SideTiming {
+    pub fn mean<'a>(sides: impl Iterator<Item = &'a Self>) -> Option<ThreadTime> {
+        let (mut sum, mut count) = (Spent::default(), 0);
+        for side in sides {
+            sum += side.timing.spent;
+            count += 1;
+        }
+        (count > 0).then(|| ThreadTime::mean(sum, count))
+    }
+
+    /// For the side `taker`. The lab began to watch it at `watched`, and `heard` of its last revocation then.
+    pub fn phases(
+        &self,
+        taker: usize,
+        watched: Instant,
+        heard: Instant,
+        link: Shape,
+        (up, traffic): (Instant, &Traffic),
+    ) -> Option<RevocationPhases> {
+        let Self { began, timing } = self;
+        let since_up = |at: Instant| ms(at.saturating_duration_since(up));
         let moment = |micros| {
             let after = (UNIX_EPOCH + Duration::from_micros(micros)).duration_since(*began);
-            since_up(side.began + after.unwrap_or_default())
+            since_up(watched + after.unwrap_or_default())
         };
         let heard = since_up(heard);
         let last = timing.in_force.iter().rfind(|commit| moment(commit.at) <= heard)?;

@@ -1,30 +1,40 @@
 //! What one whole meeting on the standard link costs both sides, with the maintenance that follows it.
 
 use std::thread;
-use std::time::Duration;
 
 use anyhow::Result;
 use itertools::Itertools;
 
-use super::traffic::Traffic;
-use super::{Figures, Stage, checks, mean};
-use crate::bench::ground::Ground;
+use super::traffic::{Revoked, Traffic};
+use super::{Figures, QUIET, Stage, checks, mean};
+use crate::bench::ground::{Batch, Ground};
 use crate::bench::median;
 use crate::bench::phone::Phone;
 use crate::bench::usage::syncs;
+use crate::catalog::FactSet;
 use crate::link::Shape;
 
-/// A device that uses no processor time for this long is idle.
-const QUIET: Duration = Duration::from_millis(30);
+/// What the two sides bring. They swap their parts after each meeting.
+#[derive(Clone, Copy)]
+pub enum Brought {
+    /// So many everyday facts.
+    News([usize; 2]),
+    Revocation,
+}
 
-/// In every second meeting the dialer brings the second of `facts`, and not the first.
-pub(super) fn measure(stage: &Stage, ground: &mut Ground, mut facts: [usize; 2]) -> Result<Figures> {
+pub(super) fn measure(stage: &Stage, ground: &mut Ground, brought: Brought) -> Result<Figures> {
     let mut traffic = Traffic::new(ground)?;
     let who = [traffic.phone(ground)?, traffic.phone(ground)?];
     let (mut pair, mut samples) = (stage.pair(ground, who)?, Vec::new());
-    for _ in 0..stage.meetings {
-        let hands = facts.map(|count| traffic.news(ground, count));
-        facts.reverse();
+    for meeting in 0..stage.meetings {
+        let (first, second) = (meeting % 2, 1 - meeting % 2);
+        let (mut hands, mut revoked) = ([Batch::default(), Batch::default()], Vec::new());
+        match brought {
+            Brought::News(counts) => hands = [first, second].map(|part| traffic.news(ground, counts[part])),
+            Brought::Revocation => {
+                Revoked { keys: revoked, batch: hands[first] } = traffic.revoke_any(ground, 1)?
+            }
+        }
         pair.iter_mut().zip(&hands).try_for_each(|(phone, hand)| checks::give(phone, ground, hand))?;
         settle(&mut pair)?;
         let before = spent(&pair)?;
@@ -33,7 +43,12 @@ pub(super) fn measure(stage: &Stage, ground: &mut Ground, mut facts: [usize; 2])
         let [cpu_ms, syncs, kib] = [0, 1, 2].map(|figure| after[figure] - before[figure]);
         samples.push([cpu_ms, syncs, kib, call.traffic.bytes.iter().sum::<u64>() as f64]);
         let all = &hands[0].facts | &hands[1].facts;
-        pair.iter_mut().try_for_each(|phone| phone.confirm(ground, &all))?;
+        checks::swapped(pair.each_mut(), ground)?;
+        for phone in &mut pair {
+            checks::holds(phone, ground, &all)?;
+            checks::in_force(phone, ground, &revoked)?;
+            phone.confirm(ground, &FactSet::new())?;
+        }
     }
     let column = |figure: usize| samples.iter().map(|sample| sample[figure]).collect_vec();
     // The means count work that is only put off until every tenth meeting, which the medians would hide.
