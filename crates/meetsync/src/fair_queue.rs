@@ -7,7 +7,7 @@
 //! Work has a [`Rank`], which orders it within a share and never enlarges one. A subtree's better rank has a bounded head
 //! start, and does not wait for what that subtree's worse ranks have used. `journal/decisions/news-overtakes.md` has the reasons.
 
-use std::collections::BTreeSet;
+mod line;
 
 use smallvec::SmallVec;
 
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::Key;
 use crate::store::address::{self, Address, Spans};
+use line::Line;
 
 /// The two classes of traffic, each of which gets half of the airtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +120,7 @@ struct FairQueueNode<T> {
     /// The children that have work, by their turns and ids. The last is next.
     turns: SmallVec<[(u64, u64); 1]>,
     /// Only in a leaf.
-    work: BTreeSet<T>,
+    work: Line<T>,
     /// The memory of its children, and that which its work points to. It is kept up to date, since it is asked for at
     /// every packet.
     bytes_below: usize,
@@ -158,7 +159,7 @@ impl<T: Schedulable> FairQueue<T> {
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         let mut nodes = vec![&self.root];
         let next_node = move || nodes.pop().inspect(|node| nodes.extend(node.children()));
-        std::iter::from_fn(next_node).flat_map(|node| &node.work)
+        std::iter::from_fn(next_node).flat_map(|node| node.work.iter())
     }
 
     /// About how much memory it holds. That depends more on the shape of the tree than on its length.
@@ -178,15 +179,15 @@ impl<T: Schedulable> FairQueue<T> {
 
     /// The first work that `may_start`, from the least served subtree that has any.
     pub fn pop(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
-        self.pop_by(&|line| line.extract_if(.., &may_start).next())
+        self.pop_by(&|line| line.take_first(&may_start))
     }
 
     /// The same, but work that may not start holds up the rest of its line.
     pub fn pop_in_order(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
-        self.pop_by(&|line| if may_start(line.first()?) { line.pop_first() } else { None })
+        self.pop_by(&|line| if may_start(line.first()?) { line.take_first(|_| true) } else { None })
     }
 
-    fn pop_by(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>) -> Option<(Flow, T)> {
+    fn pop_by(&mut self, take: &impl Fn(&mut Line<T>) -> Option<T>) -> Option<(Flow, T)> {
         let mut flow = Path::new();
         let work = self.root.pop(take, &mut flow)?;
         flow.reverse();
@@ -287,7 +288,7 @@ impl<T: Schedulable> FairQueueNode<T> {
             clock: 0,
             children: SmallVec::new(),
             turns: SmallVec::new(),
-            work: BTreeSet::new(),
+            work: Line::Short(None),
             bytes_below: 0,
         }
     }
@@ -346,7 +347,7 @@ impl<T: Schedulable> FairQueueNode<T> {
         is_new
     }
 
-    fn pop(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>, flow: &mut Path) -> Option<T> {
+    fn pop(&mut self, take: &impl Fn(&mut Line<T>) -> Option<T>, flow: &mut Path) -> Option<T> {
         let first = self.take_own(take);
         if first.is_some() {
             return first.inspect(|work| self.forget(work));
@@ -367,12 +368,12 @@ impl<T: Schedulable> FairQueueNode<T> {
     fn take(&mut self, flow: &[u64], wanted: &impl Fn(&T) -> bool) -> Option<T> {
         let taken = match flow.split_first() {
             Some((id, below)) => self.change_child(*id, |child| child.take(below, wanted)).flatten(),
-            None => self.take_own(|line| line.extract_if(.., wanted).next()),
+            None => self.take_own(|line| line.take_first(wanted)),
         };
         taken.inspect(|work| self.forget(work))
     }
 
-    fn take_own(&mut self, take: impl FnOnce(&mut BTreeSet<T>) -> Option<T>) -> Option<T> {
+    fn take_own(&mut self, take: impl FnOnce(&mut Line<T>) -> Option<T>) -> Option<T> {
         take(&mut self.work).inspect(|work| self.bytes_below -= work.heap_bytes())
     }
 
@@ -436,14 +437,13 @@ impl<T: Schedulable> FairQueueNode<T> {
     }
 
     fn memory_bytes(&self) -> usize {
-        // A list is at least half full, and so are a B-tree's blocks but the first, which has eleven places.
+        // A list is at least half full.
         let in_list = |len: usize| if len <= 1 { 0 } else { 2 * len };
-        let in_tree = if self.work.is_empty() { 0 } else { 12.max(2 * self.work.len()) };
         size_of::<Self>()
             + self.better.as_deref().map_or(0, size_of_val)
             + in_list(self.children.len()) * size_of::<(u64, Box<Self>)>()
             + in_list(self.turns.len()) * size_of::<(u64, u64)>()
-            + in_tree * size_of::<T>()
+            + self.work.heap_bytes()
             + self.bytes_below
     }
 
@@ -485,7 +485,7 @@ impl<T: Schedulable> FairQueueNode<T> {
     fn evict(&mut self, count: fn(&Self) -> usize) -> Option<T> {
         let evicted = match self.children.iter().max_by_key(|(_, child)| count(child)) {
             Some(&(id, _)) => self.change_child(id, |child| child.evict(count)).flatten(),
-            None => self.take_own(BTreeSet::pop_last),
+            None => self.take_own(Line::pop_last),
         };
         self.drop_idle_children();
         evicted.inspect(|work| self.forget(work))
