@@ -1,6 +1,6 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
-Status: limit A. **An overloaded depot cuts a caller off before the revocations have crossed.** This can happen when over 256 callers reach the depot at once, or when a thief uses up its memory for meetings. The revocations cross in the caller's next call. Before the handshake, the depot cannot tell an honest caller from a thief. The caller, for its part, holds just what it would hold if the depot had had no news. If it refused after each cut call, anyone who can cut a link could stop its answers.
+Status: limit A. **An overloaded depot cuts a caller off before the revocations have crossed.** This can happen when over 512 callers reach the depot at once, or when a thief uses up its memory for meetings. The revocations cross in the caller's next call. Before the handshake, the depot cannot tell an honest caller from a thief. The caller, for its part, holds just what it would hold if the depot had had no news. If it refused after each cut call, anyone who can cut a link could stop its answers.
 
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 
@@ -17,4 +17,12 @@ With both, none of the 200 was left behind, in one run with round trips of 600 m
 
 **Cost.** Up to 128 more threads, and 8 MiB more for meetings. A lobby full of replayed calls took 33 MiB, against 18 before, and the crowd of 200 took 43 MiB, both on small stores.
 
-**What is left.** With over 256 callers, a limit of under 1,536 open files, or a thief who uses up the memory, one can still be cut too early, and must call again. A longer stay would let a thief's callers delay a carrier, and was not tried. The marked test is `test_so_does_one_among_more_callers_than_there_are_places`.
+**The second fix** is for the honest crowd of 500 that the benchmark `bad-day` plays. [The decision](../decisions/revocations-first-in-a-crowd.md) has the figures. Such a crowd was still cut in three ways:
+
+- The lobby had 256 places. It now has 512, and each caller beyond 200 brings the memory for its handshake. A caller's least stay is still 1 s, so replayed calls delay a carrier no longer than before.
+- With 1,024 open files the lobby had 192 places and the queue 42, since every meeting took three descriptors. Two of them only wake it for its workers, and are now opened when its first worker starts. The lobby and the queue share half of the descriptors.
+- Of 100 callers, 11 to 20 were cut for memory, since the first 64 were at work before the 65th had been admitted. Callers in their handshakes now count at once. A queued fact also takes about a third less memory.
+
+Its tests are `five_hundred_callers_fit_within_the_usual_limit_on_open_files` and `test_so_does_one_in_a_crowd_of_500`. It adds no refusal. Replayed calls can now hold 256 more threads, and the meetings 29 MiB more memory.
+
+**What is left.** With over 512 callers, or a thief who replays that many calls or uses up the memory, one can still be cut too early, and must call again. So can one that has waited 30 s for a depot whose processor is overloaded. The marked test is `test_so_does_one_among_more_callers_than_there_are_places`, which now has 520 callers.

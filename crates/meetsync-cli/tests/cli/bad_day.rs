@@ -13,12 +13,14 @@ use meetsync::transport::Driver;
 use meetsync::{Identity, Outcome, Platform, Settings, Side, Standing};
 use meetsync_cli::Config;
 
+use crate::crowds::allow_many_links;
 use crate::harness::Device;
 
-/// More than the one meeting and the 256 places for new callers. None goes on until the depot has admitted each.
+/// More than the one meeting and the 512 places for new callers. None goes on until the depot has admitted each.
 #[test]
 fn no_caller_of_a_crowd_is_cut_for_another() {
-    const CALLERS: usize = 270;
+    const CALLERS: usize = 526;
+    allow_many_links();
     let depot = Device::founder();
     depot.configure(Config { max_meetings: 1.try_into().unwrap(), ..Config::default() });
     let (root, members_secret) = (depot.as_member(), depot.folder().identity().unwrap().members_secret);

@@ -13,6 +13,7 @@ mod confirming;
 mod conflicts;
 mod console;
 mod crowding;
+mod crowds;
 mod daemon;
 mod datagrams;
 mod discovery;

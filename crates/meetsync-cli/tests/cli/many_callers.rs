@@ -8,6 +8,7 @@ use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Fact, Role};
 
+use crate::crowds::allow_many_links;
 use crate::harness::{Daemon, Device, eventually};
 
 /// What a carrier says before it has heard anything.
@@ -69,6 +70,7 @@ fn a_carrier_that_drives_on_while_every_place_is_held() {
 
 #[test]
 fn carriers_that_are_still_speaking_while_a_crowd_takes_turns() {
+    allow_many_links();
     let (depot, daemon, mut calls) = depot_and_calls(4);
     let (_, replayed) = calls.remove(0);
     let say = |bytes: &[u8]| {
@@ -80,7 +82,7 @@ fn carriers_that_are_still_speaking_while_a_crowd_takes_turns() {
     let mut slow = vec![(say(&[]), 0), (say(&calls[1].1[..500]), 500)];
     let mut crowd = (0..100).map(|_| say(&replayed)).collect_vec();
     slow.push((say(&calls[2].1[..500]), 500));
-    crowd.extend((0..200).map(|_| say(&replayed)));
+    crowd.extend((0..456).map(|_| say(&replayed)));
     // Each is answered once it has a place, so by then the places have gone round.
     crowd.iter_mut().for_each(|link| link.read_exact(&mut [0]).unwrap());
     for ((link, sent), (_, said)) in slow.iter_mut().zip(&calls) {
@@ -97,11 +99,11 @@ fn past_the_limit_callers_are_hung_up_on() {
     limited.args(["-c", r#"ulimit -n 400; exec "$@""#, "sh"]).arg(serve.get_program()).args(serve.get_args());
     limited.envs(serve.get_envs().filter_map(|(name, value)| Some((name, value?))));
     let daemon = Daemon::start(limited);
-    let links = connect(&daemon, 200);
+    let links = connect(&daemon, 300);
     let is_open = |mut link: &TcpStream| {
         link.set_nonblocking(true).unwrap();
         link.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     };
-    // Half of the places are for silent callers, and an eighth of the files for those who wait.
-    eventually(|| links.iter().filter(|link| is_open(link)).count() == 64 + 50);
+    // Callers get half of the files.
+    eventually(|| links.iter().filter(|link| is_open(link)).count() == 200);
 }

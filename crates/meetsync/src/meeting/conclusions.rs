@@ -19,12 +19,28 @@ pub struct Conclusions {
     /// peer, or a survey was unfinished.
     seen: (u64, bool),
     shared: Option<SharedRevocations>,
+    /// Whether revocations were queued when the last call to transmit began.
+    had_revocations_queued: bool,
 }
 
 impl Meeting {
     pub(crate) fn has_agreed_on_revoked_members(&self) -> bool {
         let all = Tier::of_marker(Role::Device).span();
         self.common.conclusions.shared.as_ref().is_some_and(|shared| shared.marks.gaps(&all).next().is_none())
+    }
+
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.common.conclusions.had_revocations_queued
+            || self.has_revocations_queued()
+            || self.is_taking_facts()
+    }
+
+    pub(super) fn note_transmitting(&mut self) {
+        self.common.conclusions.had_revocations_queued = self.has_revocations_queued();
+    }
+
+    fn has_revocations_queued(&self) -> bool {
+        self.state.exchange().is_some_and(Exchange::has_revocations_queued)
     }
 }
 
@@ -53,7 +69,15 @@ impl Exchange {
 
 impl Conclusions {
     pub fn new(meeting: u64, generation: Generation, started: Duration, log_end: Position) -> Self {
-        Self { meeting, generation, started, log_end, seen: (0, false), shared: None }
+        Self {
+            meeting,
+            generation,
+            started,
+            log_end,
+            seen: (0, false),
+            shared: None,
+            had_revocations_queued: false,
+        }
     }
 
     /// Writes the outcome and the agreement, if either has changed.

@@ -6,6 +6,7 @@ use super::{Host, Meeting, Result, bounds};
 
 impl Meeting {
     pub fn transmit(&mut self, host: &Host) -> Option<Vec<u8>> {
+        self.note_transmitting();
         self.state.announce(&mut self.common, host);
         self.send_flight(host);
         if self.has_to_collect(host.now) {

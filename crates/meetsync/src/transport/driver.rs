@@ -99,7 +99,7 @@ impl Driver {
     }
 
     /// Runs the meeting to its end on this thread, over a socket that is set not to block. `watch` is called
-    /// after each step. To cut the meeting from another thread, shut the socket down.
+    /// after each step, or after a few on a busy device. To cut the meeting from another thread, shut the socket down.
     ///
     /// Closing a socket can destroy the last bytes sent, so afterwards wait a moment for the peer to close it.
     #[cfg(unix)]
@@ -127,13 +127,17 @@ impl Driver {
         const LONGEST_WAIT: Duration = Duration::from_secs(3600);
         /// A socket's buffer holds far more, so the peer is never held back.
         const HIGHEST_LOW_WATER: usize = 4 << 10;
+        /// How soon to look for the workers' results while the process has no file descriptor left for the bell.
+        const WAIT_WITHOUT_BELL: Duration = Duration::from_millis(5);
 
-        let bell = super::bell::Bell::new().ok().map(std::sync::Arc::new);
-        if let Some(bell) = &bell {
-            self = self.with_workers(bell.clone().into());
-        }
+        let (bell, mut ear) = (std::sync::Arc::<super::bell::Bell>::default(), None);
+        self = self.with_workers(bell.clone().into());
         let mut low_water = 1;
-        let report = self.run_with(&mut socket, watch, |socket, read, write, time| {
+        let report = self.run_with(&mut socket, watch, |socket, read, write, time, has_workers| {
+            if has_workers && ear.is_none() {
+                ear = bell.listen().ok();
+            }
+            let longest = if has_workers && ear.is_none() { WAIT_WITHOUT_BELL } else { LONGEST_WAIT };
             let awaited = read.unwrap_or(low_water).clamp(1, HIGHEST_LOW_WATER);
             if std::mem::replace(&mut low_water, awaited) != awaited {
                 set_low_water(awaited as u16);
@@ -141,13 +145,13 @@ impl Driver {
             let mut interest = PollFlags::empty();
             interest.set(PollFlags::IN, read.is_some());
             interest.set(PollFlags::OUT, write);
-            let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).expect("an hour fits");
-            let mut watched = Vec::from_iter(bell.iter().map(|bell| PollFd::new(bell, PollFlags::IN)));
+            let timeout = Timespec::try_from(time.min(longest)).expect("an hour fits");
+            let mut watched = Vec::from_iter(ear.iter().map(|ear| PollFd::new(ear, PollFlags::IN)));
             watched.push(PollFd::new(socket, interest));
             // If it fails, the next step finds out what is wrong with the socket.
             let _ = poll(&mut watched, Some(&timeout));
-            if let Some(bell) = bell.as_ref().filter(|_| !watched[0].revents().is_empty()) {
-                bell.silence();
+            if let Some(ear) = ear.as_ref().filter(|_| !watched[0].revents().is_empty()) {
+                ear.silence();
             }
         });
         if low_water != 1 {
@@ -179,6 +183,17 @@ impl Driver {
             }
         }
         DriverStep::Again
+    }
+
+    /// Takes a step in one turn. If it had to wait for that turn, it takes as many steps as fit.
+    fn work(&mut self, stream: &mut (impl Read + Write)) -> DriverStep {
+        let _turn = self.session.keep_turn();
+        loop {
+            let step = self.step_once(stream, false);
+            if step != DriverStep::Again || !self.session.has_time_left_in_turn() {
+                return step;
+            }
+        }
     }
 
     fn step_once(&mut self, stream: &mut (impl Read + Write), is_opening: bool) -> DriverStep {
@@ -241,23 +256,28 @@ impl Driver {
     }
 
     /// `wait` gets what a [`DriverStep::Wait`] has, and for a read how many bytes the frame that has begun still needs.
+    /// Its last argument says whether a worker has started, which may wake it.
     pub(super) fn run_with<S: Read + Write>(
         mut self,
         stream: &mut S,
         mut watch: impl FnMut(&Session),
-        mut wait: impl FnMut(&S, Option<usize>, bool, Duration),
+        mut wait: impl FnMut(&S, Option<usize>, bool, Duration, bool),
     ) -> Report {
         let _phase = phase!("meeting");
         let why_ended = loop {
-            let is_opening = !self.session.is_admitted() && !self.session.is_inherited();
-            let step = if is_opening { self.open(stream) } else { self.step(stream) };
+            let step = match self.session.is_admitted() {
+                true => self.work(stream),
+                false if self.session.is_inherited() => self.step(stream),
+                false => self.open(stream),
+            };
             watch(&self.session);
             match step {
                 DriverStep::Again => {}
                 DriverStep::Wait { read, write, time } => {
                     let awaited = || self.session.bytes_awaited().saturating_sub(self.received.len());
+                    let has_workers = self.workers.as_ref().is_some_and(WorkerThreads::have_started);
                     let _phase = phase!("link");
-                    wait(stream, read.then(awaited), write, time)
+                    wait(stream, read.then(awaited), write, time, has_workers)
                 }
                 DriverStep::Over(why) => break why,
             }

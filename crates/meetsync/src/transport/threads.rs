@@ -17,6 +17,10 @@ impl WorkerThreads {
         Self { worker: Arc::new(worker), waker, threads: Vec::new() }
     }
 
+    pub fn have_started(&self) -> bool {
+        !self.threads.is_empty()
+    }
+
     /// Starts as many as there is work for. False if there is work, and the system has no thread at all for it.
     pub fn start_enough(&mut self) -> bool {
         for _ in self.threads.len()..self.worker.threads_wanted() {

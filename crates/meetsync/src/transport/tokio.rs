@@ -35,7 +35,7 @@ impl Driver {
             Polled { stream, waker: notifier.clone().into(), notifier, is_blocked: Blocked::default() };
         let run = move || {
             let driver = self.with_workers(polled.waker.clone());
-            let report = driver.run_with(&mut polled, watch, |polled, read, write, time| {
+            let report = driver.run_with(&mut polled, watch, |polled, read, write, time, _| {
                 polled.wait(read.is_some(), write, time);
             });
             (report, polled.stream)

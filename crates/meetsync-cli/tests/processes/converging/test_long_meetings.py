@@ -147,7 +147,7 @@ class LateAnswers(ProcessTest):
         return f"127.0.0.1:{server.getsockname()[1]}"
 
     def assert_a_slow_caller_is_served(self, earlier_callers, later_callers, seconds):
-        """The lobby has 256 places. One goes to the slow caller, and one to a displaced meeting."""
+        """The lobby has 512 places. One goes to the slow caller, and one to a displaced meeting."""
         root = self.founder()
         (root.dir / "config.toml").write_text("max_meetings = 1")
         root.serve()
@@ -189,9 +189,12 @@ class LateAnswers(ProcessTest):
     def test_so_does_one_in_a_crowd_of_over_200(self):
         self.assert_a_slow_caller_is_served(earlier_callers=64, later_callers=180, seconds=2)
 
+    def test_so_does_one_in_a_crowd_of_500(self):
+        self.assert_a_slow_caller_is_served(earlier_callers=64, later_callers=436, seconds=6)
+
     @known_issue(2353, "it was cut for a later caller")
     def test_so_does_one_among_more_callers_than_there_are_places(self):
-        self.assert_a_slow_caller_is_served(earlier_callers=64, later_callers=200, seconds=6)
+        self.assert_a_slow_caller_is_served(earlier_callers=64, later_callers=456, seconds=6)
 
     @known_issue(2354, "two are dialed at once")
     def test_peers_that_answer_late_count_towards_max_meetings(self):

@@ -165,6 +165,11 @@ impl BudgetedMeeting {
         turn
     }
 
+    pub(super) fn has_time_left_in_turn(&self) -> bool {
+        let now = self.budget.clock.uptime();
+        self.budget.state.lock().turns(Kind::Link).has_time_left((self.id, 0), now)
+    }
+
     pub(super) fn extend(&self, bytes: usize) {
         if let Some(account) = self.budget.state.lock().accounts.get_mut(&self.id) {
             account.extension = bytes;

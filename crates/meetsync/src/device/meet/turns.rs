@@ -10,6 +10,9 @@ use crate::fair_queue::{FairQueue, Flow, Schedulable};
 use crate::meeting::Step;
 use crate::store::Subtree;
 
+/// A turn that was waited for lasts so long before it is passed on, since that costs a switch of threads and cold caches.
+const LEAST_TURN: Duration = Duration::from_millis(1);
+
 /// Whoever holds or awaits a turn: the number of a meeting, and one that tells its threads apart.
 pub(super) type Holder = (u64, u64);
 
@@ -64,9 +67,17 @@ impl Turns {
         !self.waiting.is_empty()
     }
 
-    /// Ends the turn of `holder`, if it has one, and asks for another. It is queued before it is charged, since the
-    /// queue forgets what an idle subtree has used.
+    /// Whether `holder` has waited for its turn, and has only just got it.
+    pub fn has_time_left(&self, holder: Holder, now: Duration) -> bool {
+        matches!(self.held.get(&holder), Some(Some((_, since))) if now < *since + LEAST_TURN)
+    }
+
+    /// Ends the turn of `holder`, if it has one with no time left, and asks for another. It is queued before it is
+    /// charged, since the queue forgets what an idle subtree has used.
     pub fn ask(&mut self, holder: Holder, subtree: &Subtree, wake: &Arc<Condvar>, now: Duration) {
+        if self.has_time_left(holder, now) {
+            return;
+        }
         if self.queue.len() == 0 && (!self.are_all_held() || self.is_held_by(holder)) {
             self.held.insert(holder, None);
             return;
@@ -107,6 +118,19 @@ mod tests {
     use crate::fact::Key;
 
     const HONEST: u64 = 64;
+
+    #[test]
+    fn short_pieces_of_work_share_a_turn() {
+        let (mut turns, wake) = (Turns::new(1), Arc::default());
+        let subtree = |id: u64| [Key([2 * id as u8; 32])].into_iter().collect();
+        (0..2).for_each(|id| turns.ask((id, 0), &subtree(id), &wake, Duration::ZERO));
+        let holder_after = |piece| {
+            let (id, _) = *turns.held.keys().exactly_one().unwrap();
+            turns.ask((id, 0), &subtree(id), &wake, piece * LEAST_TURN / 10);
+            id
+        };
+        assert!((8..=11).contains(&(1..=100).map(holder_after).dedup().count()));
+    }
 
     /// 64 meetings with keys under one admin, and one with a key under another. All want to work for ever.
     #[test]

@@ -29,6 +29,11 @@ impl<Origin: Copy + Eq + Hash, Entry> FairCap<Origin, Entry> {
         Some(self.entries.remove(self.oldest_of_busiest()?).1)
     }
 
+    /// It evicts nothing by itself.
+    pub fn set_places(&mut self, places: usize) {
+        self.places = places;
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.len() >= self.places
     }

@@ -144,18 +144,22 @@ impl Link {
         self.cut();
     }
 
-    /// Moves bytes both ways until the session is over, the link goes, or a limit is reached.
+    /// Moves bytes both ways until the session is over, the link goes, or a limit is reached. It calls `on_handed_over`
+    /// when the first revocations that the peer lacked have all left, unless the peer has brought facts too.
     pub fn carry(
         &self,
         session: Session,
         limits: Limits,
         on_admit: impl FnOnce(&Session, Vec<Key>),
+        on_handed_over: impl FnOnce(&Session),
     ) -> Report {
-        let mut on_admit = Some(on_admit);
+        let (mut on_admit, mut on_handed_over) = (Some(on_admit), Some(on_handed_over));
+        let mut heard_before_handing_over = None;
         let (mut bytes_heard, mut last_heard) = (0, Instant::now());
         let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
         let watch = |session: &Session| {
-            if let Some(chain) = session.peer_chain()
+            if on_admit.is_some()
+                && let Some(chain) = session.peer_chain()
                 && let Some(on_admit) = on_admit.take()
             {
                 on_admit(session, chain);
@@ -169,7 +173,16 @@ impl Link {
                 bytes: report.bytes_received + report.bytes_sent,
                 may_lack_revocations: session.may_lack_revocations(),
             };
+            let (is_under_way, has_brought_facts) = (session.is_handing_over(), report.facts_received > 0);
             *self.so_far.lock() = Some(report);
+            // Revocations that the peer brings come ahead of its answer to ours.
+            if is_under_way {
+                heard_before_handing_over.get_or_insert(bytes_heard);
+            } else if heard_before_handing_over.is_some_and(|before| before < bytes_heard)
+                && let Some(on_handed_over) = on_handed_over.take().filter(|_| !has_brought_facts)
+            {
+                on_handed_over(session);
+            }
         };
         let driver = Driver::new(session, limit).with_byte_limit(limits.bytes);
         let mut report = driver.run_by_frames(&self.stream, watch, |bytes| self.set_low_water(bytes));

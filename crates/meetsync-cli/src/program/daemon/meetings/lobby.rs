@@ -22,10 +22,14 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::displaced::Displaced;
 use super::fair_cap::FairCap;
 use super::link::Link;
+use super::queue::Queue;
 use crate::daemon::descriptors;
 
 const OPEN_PLACES: usize = 64;
-const SHARED_PLACES: usize = 192;
+/// With the open ones, they hold the crowd that a depot is built for.
+const SHARED_PLACES: usize = 448;
+/// These are left when descriptors are short.
+const LEAST_SHARED_PLACES: usize = 32;
 /// Four times the crowd that a depot is built for.
 pub const MAX_WAITING: usize = 2048;
 /// No caller loses its place sooner after it was answered. It is enough for a handshake on a poor link.
@@ -45,6 +49,9 @@ pub struct Lobby {
     shared: Mutex<FairCap<Origin, (Arc<Link>, Instant)>>,
     leaving: Mutex<Vec<Displaced>>,
     changed: Notify,
+    admitted: Arc<Queue<Arc<Link>>>,
+    /// The limit on them.
+    open_files: usize,
 }
 
 pub struct Caller {
@@ -56,13 +63,15 @@ pub struct Caller {
 }
 
 impl Lobby {
-    pub fn new() -> Self {
+    pub fn new(admitted: Arc<Queue<Arc<Link>>>) -> Self {
         Self {
-            waiting: Mutex::new(FairCap::new(MAX_WAITING.min(descriptors::limit() / 8))),
+            waiting: Mutex::new(FairCap::new(MAX_WAITING)),
             open: Mutex::default(),
-            shared: Mutex::new(FairCap::new((descriptors::limit() / 8).clamp(OPEN_PLACES, SHARED_PLACES))),
+            shared: Mutex::new(FairCap::new(SHARED_PLACES)),
             leaving: Mutex::default(),
             changed: Notify::new(),
+            admitted,
+            open_files: descriptors::limit(),
         }
     }
 
@@ -70,9 +79,13 @@ impl Lobby {
     pub fn enter(self: &Arc<Self>, link: Arc<Link>, origin: Origin, ended: oneshot::Sender<()>) {
         let has_spoken = Arc::new(AtomicBool::new(false));
         let caller = Caller { link: link.clone(), ended, origin, has_spoken: has_spoken.clone() };
-        if let Some(refused) = self.waiting.lock().enter(vec![origin], caller) {
+        let room = self.room().saturating_sub(self.places_held()).max(self.open_files / 16);
+        let mut waiting = self.waiting.lock();
+        waiting.set_places(room.min(MAX_WAITING));
+        if let Some(refused) = waiting.enter(vec![origin], caller) {
             refused.link.cut();
         }
+        drop(waiting);
         self.changed.notify_one();
         let lobby = self.clone();
         tokio::spawn(async move {
@@ -114,8 +127,17 @@ impl Lobby {
     /// How many have a place or wait for one.
     pub fn callers(&self) -> usize {
         let waiting = self.waiting.lock().entries().count();
+        waiting + self.places_held()
+    }
+
+    /// Each caller takes a descriptor, and all together get half of them. Admitted ones never take all of the lobby's.
+    fn room(&self) -> usize {
+        (self.open_files / 2).saturating_sub(self.admitted.callers().iter().sum())
+    }
+
+    pub fn places_held(&self) -> usize {
         let open = self.open.lock().len();
-        waiting + open + self.shared.lock().entries().count()
+        open + self.shared.lock().entries().count()
     }
 
     /// A meeting has lost its place to a newer one.
@@ -139,7 +161,9 @@ impl Lobby {
     }
 
     fn give_place(&self) -> Option<Caller> {
+        let shared_places = self.room().saturating_sub(OPEN_PLACES).clamp(LEAST_SHARED_PLACES, SHARED_PLACES);
         let (mut open, mut shared) = (self.open.lock(), self.shared.lock());
+        shared.set_places(shared_places);
         // This device announces without waiting for the caller, which saves half a round trip.
         if open.len() < OPEN_PLACES {
             let caller = self.waiting.lock().take_quietest(|_| true)?;

@@ -46,6 +46,9 @@ const MOST_IN_QUEUE: usize = 512;
 /// Among more than `max_meetings` callers, each adds this to the meetings' memory. It is enough for a crate of 500.
 const BYTES_WHILE_SERVED: usize = 1 << 20;
 const BYTES_WHILE_WAITING: usize = 128 << 10;
+/// The meetings' own memory is enough for so many callers in their handshakes. Each further one adds what it holds.
+const HANDSHAKES_PAID_FOR: usize = 200;
+const BYTES_IN_HANDSHAKE: usize = 96 << 10;
 const CALLS_CURE: &str =
     "Raise the daemon's limits on open files, threads or memory, or lower `max_meetings`.";
 
@@ -54,7 +57,7 @@ const CALLS_CURE: &str =
 pub struct Meetings {
     strangers: Arc<Lobby>,
     max_meetings: usize,
-    queue: Queue<Arc<Link>>,
+    queue: Arc<Queue<Arc<Link>>>,
     admitted: Mutex<FairCap<Key, Arc<Link>>>,
     dialed: Mutex<Vec<(Dialed, Arc<Link>)>>,
     dial_turns: Turns,
@@ -66,14 +69,13 @@ pub struct Meetings {
 
 impl Meetings {
     pub fn new(max_meetings: NonZeroUsize) -> Self {
+        // With 1,024 descriptors, the admitted callers' sockets take half, and the workers of those that are served a quarter.
+        let most_waiting = MOST_IN_QUEUE.min(descriptors::limit() / 8 * 3);
+        let queue = Arc::new(Queue::new(max_meetings.get().saturating_add(FURTHER_PLACES), most_waiting));
         Self {
-            strangers: Arc::new(Lobby::new()),
+            strangers: Arc::new(Lobby::new(queue.clone())),
             max_meetings: max_meetings.get(),
-            // Each meeting takes three descriptors.
-            queue: Queue::new(
-                max_meetings.get().saturating_add(FURTHER_PLACES),
-                MOST_IN_QUEUE.min(descriptors::limit() / 24),
-            ),
+            queue,
             admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Turns::new(max_meetings),
@@ -124,12 +126,13 @@ impl Meetings {
 
     fn memory_for_crowd(&self) -> usize {
         let [served, waiting] = self.queue.callers();
+        let for_handshakes =
+            self.strangers.places_held().saturating_sub(HANDSHAKES_PAID_FOR) * BYTES_IN_HANDSHAKE;
         // The first of a crowd are at work before the rest have been admitted.
-        let newcomers = self.strangers.callers();
-        if served > self.max_meetings || served + newcomers >= self.max_meetings.saturating_mul(2) {
-            served * BYTES_WHILE_SERVED + waiting * BYTES_WHILE_WAITING
+        if served + self.strangers.callers() > self.max_meetings {
+            for_handshakes + served * BYTES_WHILE_SERVED + waiting * BYTES_WHILE_WAITING
         } else {
-            0
+            for_handshakes
         }
     }
 
@@ -140,6 +143,24 @@ impl Meetings {
         if !self.queue.wait_for_place(chain.clone(), link) {
             return link.interrupt();
         }
+        self.serve(link, session, chain);
+    }
+
+    /// Lets a caller that has had nothing yet go first. It returns once this one is to go on, or has been cut.
+    fn step_back(&self, link: &Arc<Link>, session: &Session) {
+        let Some(chain) = session.peer_chain() else { return };
+        if !self.queue.step_back(link) {
+            return;
+        }
+        self.admitted.lock().leave(|other| other == link);
+        self.strangers.leave(link);
+        if !self.queue.wait_in_line(link) {
+            return link.interrupt();
+        }
+        self.serve(link, session, chain);
+    }
+
+    fn serve(&self, link: &Arc<Link>, session: &Session, chain: Vec<Key>) {
         session.extend_memory(self.memory_for_crowd());
         // It stays locked, so that a displaced meeting which ends just now is not left among those that are leaving.
         let mut admitted = self.admitted.lock();
@@ -199,7 +220,9 @@ pub async fn meet_callers(node: Arc<Node>) {
             let Registration { node, link } = &registration;
             // A failure is among the device's problems.
             let admit = |session: &Session, chain| node.meetings.admit(link, session, chain);
-            _ = run_meeting(node, link, Limits::default(), admit);
+            _ = run_meeting(node, link, Limits::default(), admit, |session| {
+                node.meetings.step_back(link, session)
+            });
         });
         if started.is_err() {
             node.problems.track(
@@ -334,7 +357,7 @@ async fn meet_dialed(
                 keep_one_meeting(&meeting, &link, chain.last());
             }
         };
-        drop(ended.send(run_meeting(&meeting, &link, limits, admit)));
+        drop(ended.send(run_meeting(&meeting, &link, limits, admit, |_| {})));
     })
     .map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
@@ -361,11 +384,16 @@ fn run_meeting(
     link: &Link,
     limits: Limits,
     on_admit: impl FnOnce(&Session, Vec<Key>),
+    on_handed_over: impl FnOnce(&Session),
 ) -> Result<Report, meetsync::Error> {
     let session = node.device.meet(link.side());
     let cure = "See to that cause. This ends with the next meeting that begins.";
     node.problems.track(ProblemKind::Meetings, &session, "This device cannot begin a meeting", cure);
-    let report = link.carry(session?, limits, on_admit);
+    let session = session?;
+    if link.side() == Side::Listener {
+        session.extend_memory(node.meetings.memory_for_crowd());
+    }
+    let report = link.carry(session, limits, on_admit, on_handed_over);
     if link.side() == Side::Listener && link.peer_ip().is_some() {
         node.meetings.stalled_calls.note(link.has_stalled(), report.peer.is_some());
     }

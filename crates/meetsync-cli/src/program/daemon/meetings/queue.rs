@@ -2,6 +2,9 @@
 //!
 //! A meeting that hands over a crate's revocations holds ten times the memory of one that has just opened. So a crowd is
 //! served in waves, and nobody is cut for memory. A caller that waits here has swapped announcements already.
+//!
+//! Handing over revocations is the shorter part of such a meeting. So a caller that has been sent its revocations
+//! **steps back**, and the rest of its meeting waits until the others have had theirs.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +19,8 @@ use super::fair_cap::FairCap;
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(1);
 /// By then the caller has given up.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// For so long, a caller that has stepped back lets others go first. So no stream of callers keeps it from finishing.
+const LONGEST_DEFERENCE: Duration = Duration::from_secs(10);
 
 pub struct Queue<Call> {
     places: usize,
@@ -25,8 +30,21 @@ pub struct Queue<Call> {
 struct State<Call> {
     /// Each with the chain of its key.
     served: Vec<(Vec<Key>, Call)>,
-    waiting: FairCap<Key, (Call, Arc<Condvar>)>,
+    waiting: FairCap<Key, Waiting<Call>>,
     moved_at: Instant,
+}
+
+struct Waiting<Call> {
+    call: Call,
+    wake: Arc<Condvar>,
+    /// Until when it lets others go first, if it has stepped back.
+    defers_until: Option<Instant>,
+}
+
+impl<Call> Waiting<Call> {
+    fn new(call: Call) -> Self {
+        Self { call, wake: Arc::default(), defers_until: None }
+    }
 }
 
 impl<Call: Clone + PartialEq> Queue<Call> {
@@ -43,18 +61,45 @@ impl<Call: Clone + PartialEq> Queue<Call> {
     }
 
     pub fn waiting(&self) -> Vec<Call> {
-        self.state.lock().waiting.entries().map(|(call, _)| call.clone()).collect()
+        self.state.lock().waiting.entries().map(|one| one.call.clone()).collect()
     }
 
     /// Returns whether `call` has got a place, which it keeps until it [leaves](Self::leave). If too many wait, the
     /// oldest of the busiest subtree gets none.
     pub fn wait_for_place(&self, chain: Vec<Key>, call: &Call) -> bool {
-        let (mut state, wake, began) = (self.state.lock(), Arc::<Condvar>::default(), Instant::now());
-        if let Some((_, turned_away)) = state.waiting.enter(chain, (call.clone(), wake.clone())) {
-            turned_away.notify_one();
-        }
+        self.join(&mut self.state.lock(), chain, Waiting::new(call.clone()));
+        self.wait_in_line(call)
+    }
+
+    /// Gives up the place of `call` if a caller waits that has had none, and returns whether it has. It must then
+    /// [wait](Self::wait_in_line) again. It stays if the places are overfull, since their holders may be stalling.
+    pub fn step_back(&self, call: &Call) -> bool {
+        let mut state = self.state.lock();
+        let is_wanted = state.served.len() <= self.places && state.has_newcomer();
+        let Some(place) = state.served.iter().position(|(_, other)| is_wanted && other == call) else {
+            return false;
+        };
+        let (chain, call) = state.served.remove(place);
+        // Its place is filled first, which leaves room for it to wait.
         self.fill_places(&mut state);
-        while state.waiting.entries().any(|(other, _)| other == call) && began.elapsed() < LONGEST_WAIT {
+        let defers_until = Some(Instant::now() + LONGEST_DEFERENCE);
+        self.join(&mut state, chain, Waiting { defers_until, ..Waiting::new(call) });
+        true
+    }
+
+    fn join(&self, state: &mut State<Call>, chain: Vec<Key>, caller: Waiting<Call>) {
+        if let Some(turned_away) = state.waiting.enter(chain, caller) {
+            turned_away.wake.notify_one();
+        }
+        self.fill_places(state);
+    }
+
+    /// Returns whether `call` has got a place.
+    pub fn wait_in_line(&self, call: &Call) -> bool {
+        let (mut state, began) = (self.state.lock(), Instant::now());
+        let wake_of =
+            |state: &State<Call>| Some(state.waiting.entries().find(|one| one.call == *call)?.wake.clone());
+        while let Some(wake) = wake_of(&state).filter(|_| began.elapsed() < LONGEST_WAIT) {
             // Only the first to wake finds that the queue has stood still.
             let stands_still_at = state.moved_at + LONGEST_STANDSTILL;
             if stands_still_at <= Instant::now() {
@@ -63,7 +108,7 @@ impl<Call: Clone + PartialEq> Queue<Call> {
                 wake.wait_until(&mut state, stands_still_at);
             }
         }
-        state.waiting.leave(|(other, _)| other == call);
+        state.waiting.leave(|one| one.call == *call);
         state.served.iter().any(|(_, other)| other == call)
     }
 
@@ -87,9 +132,20 @@ impl<Call> State<Call> {
         holder.is_some_and(|(holder, _)| self.waiting.origins().any(|chain| chain != holder))
     }
 
+    /// Whether a caller waits that has not stepped back, and whose key has no place.
+    fn has_newcomer(&self) -> bool {
+        let has_place = |chain| self.served.iter().any(|(other, _)| other == chain);
+        let mut waiting = self.waiting.origins().zip(self.waiting.entries());
+        waiting.any(|(chain, one)| one.defers_until.is_none() && !has_place(chain))
+    }
+
     /// Lets in the oldest caller of the subtree that has the fewest places, level by level.
     fn serve_next(&mut self) -> bool {
-        let mut candidates = self.waiting.origins().enumerate().collect_vec();
+        let (has_newcomer, now) = (self.has_newcomer(), Instant::now());
+        let defers = |one: &Waiting<Call>| has_newcomer && one.defers_until.is_some_and(|until| now < until);
+        let waiting = self.waiting.origins().enumerate().zip(self.waiting.entries());
+        let mut candidates =
+            waiting.filter_map(|(candidate, one)| (!defers(one)).then_some(candidate)).collect_vec();
         let mut served = self.served.iter().map(|(chain, _)| &chain[..]).collect_vec();
         for depth in 0..candidates.iter().map(|(_, chain)| chain.len()).max().unwrap_or(0) {
             let places = served.iter().map(|chain| chain.get(depth)).counts();
@@ -99,7 +155,7 @@ impl<Call> State<Call> {
             served.retain(|chain| chain.get(depth) == quietest);
         }
         let Some(&(index, _)) = candidates.first() else { return false };
-        let (chain, (call, wake)) = self.waiting.take(index);
+        let (chain, Waiting { call, wake, .. }) = self.waiting.take(index);
         self.served.push((chain, call));
         self.moved_at = Instant::now();
         wake.notify_one();
@@ -120,7 +176,7 @@ mod tests {
         let queue = Queue::new(2, 9);
         (0..2).for_each(|thief| assert!(queue.wait_for_place(chain(1, thief), &thief)));
         for (admin, call) in [(1, 2), (1, 3), (2, 4), (1, 5)] {
-            queue.state.lock().waiting.enter(chain(admin, call), (call, Arc::default()));
+            queue.state.lock().waiting.enter(chain(admin, call), Waiting::new(call));
         }
         queue.leave(&0);
         assert_eq!(queue.waiting(), [2, 3, 5]);
@@ -141,7 +197,7 @@ mod tests {
         let mut state = queue.state.lock();
         for call in 64..84 + crowd {
             let chain = if call < 84 { chain(1, call % thiefs_keys) } else { chain(2, call) };
-            state.waiting.enter(chain, (call, Arc::default()));
+            state.waiting.enter(chain, Waiting::new(call));
         }
         queue.fill_places(&mut state);
         [1, 2].map(|admin| state.waiting.origins().filter(|chain| chain[1].0[0] == admin).count())
@@ -156,6 +212,55 @@ mod tests {
     #[should_panic(expected = "each waits for a standstill")] // Known issue: bug 8900.
     fn so_do_the_keys_of_a_stolen_admin() {
         assert_eq!(left_waiting(4, 30), [20, 0], "each waits for a standstill");
+    }
+
+    /// Calls 0 and 1 have the two places, and the `others` wait, each with the key of that number.
+    fn with_callers(others: &[(u8, u8)]) -> Queue<u8> {
+        let queue = Queue::new(2, others.len().max(1));
+        (0..2).for_each(|call| assert!(queue.wait_for_place(chain(call, call), &call)));
+        for &(call, key) in others {
+            queue.state.lock().waiting.enter(chain(key, key), Waiting::new(call));
+        }
+        queue
+    }
+
+    #[test]
+    fn callers_that_have_stepped_back_go_on_once_all_have_had_a_place() {
+        let queue = with_callers(&[(2, 2), (3, 3), (4, 4)]);
+        assert!(queue.step_back(&0) && queue.step_back(&1));
+        let for_ever = Instant::now() + Duration::from_secs(1 << 20);
+        set_deference(&queue, for_ever);
+        queue.leave(&2);
+        assert_eq!(queue.waiting(), [0, 1]);
+        assert!(!queue.step_back(&3), "nobody is left to make way for");
+        queue.leave(&3);
+        assert!(queue.wait_in_line(&0) && queue.waiting() == [1]);
+    }
+
+    fn set_deference(queue: &Queue<u8>, until: Instant) {
+        let waiting = &mut queue.state.lock().waiting;
+        for _ in 0..waiting.entries().count() {
+            let (chain, one) = waiting.take(0);
+            waiting.enter(chain, Waiting { defers_until: one.defers_until.and(Some(until)), ..one });
+        }
+    }
+
+    #[test]
+    fn a_stream_of_newcomers_does_not_keep_them_back_for_ever() {
+        let queue = with_callers(&[(2, 2), (3, 3)]);
+        assert!(queue.step_back(&0));
+        queue.leave(&1);
+        queue.state.lock().waiting.enter(chain(4, 4), Waiting::new(4));
+        set_deference(&queue, Instant::now());
+        queue.leave(&2);
+        assert_eq!(queue.waiting(), [4]);
+    }
+
+    #[test]
+    fn nobody_steps_back_for_a_key_that_has_a_place_or_while_the_places_are_overfull() {
+        assert!(!with_callers(&[(2, 1)]).step_back(&0));
+        let queue = with_callers(&[(2, 2), (3, 3)]);
+        assert!(queue.state.lock().serve_next() && !queue.step_back(&2));
     }
 
     #[test]
