@@ -1,6 +1,6 @@
 # Bug 11015: upgraded phones allow removed members behind a depot of 0.3.0
 
-Status: open (wrong yes). **A thief, and a depot of 0.3.0.** If a stolen admin invents so many teams that a depot of 0.3.0 cannot list the honest ones, an upgraded device with `keep` that meets it goes on answering about those teams, and allows members who were removed since. Upgrade the depots before any device with `keep`, and revoke the thief.
+Status: fixed.
 
 **Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. It was bred by the fix of [bug 11304](bug-11304-a-thief-uses-up-the-list-of-heads.md). Phones of 0.3.0 refuse here.
 
@@ -8,6 +8,8 @@ The network had 2,500 teams, and a depot of 0.3.0 held that thief's rosters. In 
 
 **Cause.** The depot's walk leaves out the honest teams, and the phone's fair walk does not. `behind::note` enters only what the phone's own list leaves out, so the phone keeps its earlier agreement there.
 
-**Not fixed.** A phone should fall behind wherever the peer's list was cut, which would end bug 11016 too. That is a new rule, and has had no review. Undoing the fair walk would bring back bug 11304.
+**Fix.** Wherever a peer's list is cut, the phone waits for a whole witness, as it does after a peer of release 0.2.0. See [the decision](../decisions/where-a-peers-list-is-cut.md), and [bug 12400](bug-12400-a-witness-that-lacks-what-a-cut-list-held-back.md) for what is left.
 
-**Test.** None yet.
+**Tests.** `a_phone_refuses_where_only_its_peer_could_not_list_and_no_other_phone_ends_that`, and the others in `cut_at_peer.rs`.
+
+**Cost.** In the case above, the phones refuse about the honest teams as `not_kept`, as those of 0.3.0 refuse, until they meet an upgraded whole device. They also refuse where a peer of 0.3.0 has no room, since its index does not tell the two apart. A network that fits every list and has room gains no refusal.

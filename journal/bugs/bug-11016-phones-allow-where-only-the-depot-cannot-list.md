@@ -1,6 +1,6 @@
 # Bug 11016: a phone allows removed members where only the depot cannot list the teams
 
-Status: open (wrong yes). **A thief, and phones with a smaller allowance.** In a network near 32,768 admins and latest rosters, a stolen admin can overflow a depot's list while a device with `keep` and a smaller `team_allowance_bytes` declines the flood. That device then allows removed members in the teams that the depot could not list. Give all devices the same allowances.
+Status: fixed.
 
 **Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. Release 0.3.0 has it too. The fix of [bug 11302](bug-11302-phones-vouch-where-heads-passed-them-by.md) does not cover it.
 
@@ -8,6 +8,6 @@ The honest network took 32,500 steps of the list, and a stolen team admin signed
 
 **Cause.** As in [bug 11015](bug-11015-phones-allow-removed-members-behind-an-old-depot.md): only the depot's list overflows, so the phone neither falls behind nor drops its earlier agreement.
 
-**Not fixed.** No fix has been attempted yet.
+**Fix and tests.** Those of bug 11015.
 
-**Test.** None yet.
+**Cost.** The phones refuse about the teams that the depot cannot list, as they do with equal allowances.

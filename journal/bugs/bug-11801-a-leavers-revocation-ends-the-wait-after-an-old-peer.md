@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The refusals last until a whole witness or for a period, as they do when nobody is revoked.
 
-**What is left.** If two such peers lie in different teams of one leaver, and both are handed over and the leaver is revoked during the wait, it still ends early. The yes is then that of [bug 9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md).
+**What is left.** If two such peers lie in different teams of one leaver, and both are handed over and the leaver is revoked during the wait, it still ends early. The yes is then that of [bug 9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md). [Bug 11017](bug-11017-a-handover-that-comes-with-the-revocation.md) has since ended that for up to eight peers.

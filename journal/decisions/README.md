@@ -200,6 +200,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [one-decision-at-a-start](one-decision-at-a-start.md) | One function decides whether a store continues the last one |
 | [room-that-is-real](room-that-is-real.md) | Room that is real, and markers where there is none |
 | [heads-at-any-size](heads-at-any-size.md) | Heads at any size |
+| [where-a-peers-list-is-cut](where-a-peers-list-is-cut.md) | Where a peer's list of heads is cut |
 | [below-conflicts](below-conflicts.md) | The rosters below a conflict travel like heads |
 | [doubts-by-key](doubts-by-key.md) | A doubt about a key holds under all its sponsors |
 | [one-question](one-question.md) | One function asks every question that rests on facts |

@@ -18,6 +18,6 @@
 ## What is left
 
 - A device that is behind takes any witness that vouches there, also one that has heard less than the peer whose heads it missed.
-- A depot of 0.3.0 walks in another order. In a network that is too large to list, it can leave out a subtree that a newer phone lists. That phone is then not marked as behind there, and gets no new heads of it from that depot.
+- A peer can leave out a subtree that the phone itself lists. That gave wrong yeses, and now begins [a wait](where-a-peers-list-is-cut.md).
 - Revoked admins count as steps. A network with over 32,768 heads and admins gets `not_kept` for some regions, and far beyond that for all.
 - The simulator's fleet with short lists checks each finished meeting, but not the answers across rounds. Tests of the library cover the set.

@@ -137,6 +137,8 @@ pub struct Caps {
     pub listed_heads: usize,
     /// How many such subtrees are named. With more, the busiest is named as a whole.
     pub unlisted_subtrees: usize,
+    /// How many peers a partial device tells apart that have left heads uncompared. With more, the closest two count as one.
+    pub uncompared_peers: usize,
     /// How many heads are compared by one fingerprint, and listed in one message.
     pub heads_per_page: usize,
     /// How many teams an agreement names whose heads have not arrived. With more, the pages with the most do not count.
@@ -292,6 +294,7 @@ impl Default for Caps {
             ahead_of_heads_bytes: 128_000,
             listed_heads: 32_768,
             unlisted_subtrees: 32,
+            uncompared_peers: 8,
             heads_per_page: 128,
             lacking_heads: 256,
             last_turn_within_share: 14,

@@ -114,6 +114,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             ahead_of_heads_bytes in 1..=2000,
             listed_heads in 4..=32,
             unlisted_subtrees in 1..=4,
+            uncompared_peers in 1..=2,
             heads_per_page in 1..=4,
             lacking_heads in 1..=4,
             named_rosters in 1..=16,

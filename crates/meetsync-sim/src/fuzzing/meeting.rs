@@ -129,7 +129,7 @@ fn rare_messages() -> Vec<Message> {
     let within = StreamMessage::Within(List(vec![Default::default()]));
     news.into_iter()
         .map(|news| Message::News(news(List(vec![[7; 8]]))))
-        .chain([no_room, lacks, under])
+        .chain([no_room, lacks, under, Message::Cut(List(vec![Default::default()]))])
         .chain(
             [RemovalsMessage::Names, RemovalsMessage::Want]
                 .map(|form| Message::Removals(form(List(vec![[7; 8]])))),

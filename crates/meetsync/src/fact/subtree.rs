@@ -33,6 +33,11 @@ impl Subtree {
         other.starts_with(self)
     }
 
+    /// The narrowest subtree that holds both.
+    pub(crate) fn shared_with(&self, other: &Subtree) -> Self {
+        self.up_to(self.iter().zip(other.iter()).take_while(|(a, b)| a == b).count())
+    }
+
     /// The prefix of everything in this subtree.
     pub fn path(&self) -> Path {
         let mut bytes = Vec::with_capacity(self.len() * STEP_BYTES);

@@ -51,9 +51,9 @@ impl Agreements {
         Self { caps, period, ..Self::default() }
     }
 
-    /// For a start at `now`, with the peers that the store has noted.
-    pub fn with_uncompared(mut self, peers: Option<Subtree>, now: Duration) -> Self {
-        peers.inspect(|peers| self.uncompared.add(peers, now));
+    /// For a start at `now`, with what the store has noted.
+    pub fn with_uncompared(mut self, noted: Vec<store::UncomparedHeads>, now: Duration) -> Self {
+        noted.into_iter().for_each(|heads| self.uncompared.add(&self.caps, heads, now));
         self
     }
 

@@ -40,7 +40,7 @@ pub(crate) use called_revoked::CalledRevoked;
 pub(crate) use condition::Condition;
 pub use hearsay::{Hearsay, Past};
 pub use staleness::Staleness;
-pub(crate) use uncompared::Uncompared;
+pub(crate) use uncompared::{Uncompared, UncomparedTimes};
 
 /// What answers are worked out from: the verdicts at one moment, and what the device lacked and had agreed on then.
 pub(crate) struct AnswerContext<'a> {

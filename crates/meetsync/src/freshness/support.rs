@@ -253,18 +253,19 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined_admin(team)? {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
+        let waits = if is_kept { Vec::new() } else { self.uncompared.about(&self.trust, team)? };
         self.support_for_all_of(Subject::Team(team, lowest), |may_count| {
             let has_say = |it: &Agreement| it.speaks_for(team) && may_count(it);
             let by_rosters = match is_kept {
                 true => self.support_for_versions(team, lowest, &has_say)?,
-                false if self.uncompared.peers.is_some() => Err(Staleness::NotKept),
+                false if !waits.is_empty() => Err(Staleness::NotKept),
                 false => Err(self.not_agreed(None)),
             };
             match by_rosters {
                 Err(why) if rests_on == RestsOn::AgreedRostersOrHeads => {
                     // Only a witness for the heads of all scopes vouches for any. A whole device still goes by its scopes.
                     let has_say = |it: &Agreement| match self.trust.view().keep() {
-                        Some(_) => may_count(it) && (is_kept || self.uncompared.admits(it, team)),
+                        Some(_) => may_count(it) && (is_kept || self.uncompared.admits(&waits, it, team)),
                         None => has_say(it),
                     };
                     Ok(self.support_by_heads(team, lowest, &has_say)?.ok_or(why))

@@ -29,6 +29,7 @@ pub fn check(message: &Message) -> Result<()> {
         Message::Ack { full: subtrees, .. }
         | Message::KnownFull(subtrees)
         | Message::LeftOut(_, subtrees)
+        | Message::Cut(subtrees)
         | Message::NoRoom(subtrees) => (can_be(&subtrees.0, MAX_NAMED_SUBTREES), SUBTREES),
         Message::Lacks(rosters) => {
             (can_be(rosters.0.iter().map(|(chain, ..)| chain), MAX_NAMED_SUBTREES), SUBTREES)

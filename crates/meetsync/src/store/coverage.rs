@@ -23,41 +23,73 @@ pub struct Coverage {
     /// The subtrees that this excepts. `None` if an earlier release has written it, which knew of none.
     #[serde(skip)]
     pub behind_on_heads: Option<SubtreeSet>,
-    /// A subtree that holds the peers which may have heads that they did not compare (`freshness/uncompared.rs`).
     #[serde(skip)]
-    pub uncompared_peers: Option<Subtree>,
+    pub uncompared: Vec<UncomparedHeads>,
+}
+
+/// Where some peers may have heads that they did not compare (`freshness/uncompared.rs`).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UncomparedHeads {
+    /// A subtree that holds those peers.
+    pub peers: Subtree,
+    pub subtrees: SubtreeSet,
+}
+
+impl UncomparedHeads {
+    pub(crate) fn all_of(peers: Subtree) -> Self {
+        Self { peers, subtrees: SubtreeSet::everything() }
+    }
+
+    pub(crate) fn are_all(&self) -> bool {
+        self.subtrees.holds(&Subtree::default())
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self.peers == other.peers && other.subtrees.iter().all(|subtree| self.subtrees.holds(subtree))
+    }
 }
 
 impl Coverage {
-    /// In place of `uncompared_peers`: a length that no chain has, so that an earlier release reads none, and stops there.
-    const NO_PEERS: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
+    /// In place of a list: a length that none has, so that an earlier release reads none, and stops there.
+    const ABSENT: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
 
     /// Writes the fields that follow the rest of the manifest. An earlier release would vouch for the heads of all
-    /// subtrees or none, so it gets the flag only while the store is behind in none.
+    /// subtrees or none, so it gets the flag only while the store is behind in none. Of the uncompared heads it reads one
+    /// subtree, which holds the peers that have compared none at all.
     pub(super) fn write_last(&self, bytes: Vec<u8>) -> postcard::Result<Vec<u8>> {
         let behind = self.behind_on_heads.as_ref().filter(|_| self.has_all_heads);
         let has_all = self.has_all_heads && behind.is_none_or(|behind| behind.is_empty());
-        let bytes = match (&self.uncompared_peers, behind) {
-            (Some(peers), _) => postcard::to_extend(&(has_all, peers), bytes)?,
-            (None, Some(_)) => postcard::to_extend(&(has_all, Self::NO_PEERS), bytes)?,
-            (None, None) => bytes.into_iter().chain(has_all.then_some(1)).collect(),
-        };
-        match behind {
-            Some(behind) => postcard::to_extend(behind, bytes),
-            None => Ok(bytes),
+        if behind.is_none() && self.uncompared.is_empty() {
+            return Ok(bytes.into_iter().chain(has_all.then_some(1)).collect());
         }
+        let silent = self.uncompared.iter().filter(|heads| heads.are_all()).map(|heads| heads.peers.clone());
+        let bytes = postcard::to_extend(&has_all, bytes)?;
+        let bytes = Self::write_list(silent.reduce(|a, b| a.shared_with(&b)), bytes)?;
+        postcard::to_extend(&self.uncompared, Self::write_list(behind, bytes)?)
     }
 
     pub(super) fn read_last(&mut self, bytes: &[u8]) {
         let (has_all, rest): (bool, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
-        let (peers, rest) = match rest.strip_prefix(&Self::NO_PEERS) {
+        let (silent, rest) = Self::take_list(rest);
+        let (behind, rest) = Self::take_list(rest);
+        self.uncompared = postcard::from_bytes(rest)
+            .unwrap_or_else(|_| Vec::from_iter(silent.map(UncomparedHeads::all_of)));
+        self.has_all_heads = has_all || behind.is_some();
+        self.behind_on_heads = behind;
+    }
+
+    fn write_list(list: Option<impl Serialize>, bytes: Vec<u8>) -> postcard::Result<Vec<u8>> {
+        match list {
+            Some(list) => postcard::to_extend(&list, bytes),
+            None => postcard::to_extend(&Self::ABSENT, bytes),
+        }
+    }
+
+    fn take_list<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> (Option<T>, &'a [u8]) {
+        match bytes.strip_prefix(&Self::ABSENT) {
             Some(rest) => (None, rest),
-            None => {
-                postcard::take_from_bytes(rest).map_or((None, &[][..]), |(peers, rest)| (Some(peers), rest))
-            }
-        };
-        (self.uncompared_peers, self.behind_on_heads) = (peers, postcard::from_bytes(rest).ok());
-        self.has_all_heads = has_all || self.behind_on_heads.is_some();
+            None => postcard::take_from_bytes(bytes).map_or((None, &[]), |(list, rest)| (Some(list), rest)),
+        }
     }
 }
 
@@ -198,12 +230,12 @@ impl Store {
         self.catch_up_on_heads(view, &self.behind_on_heads(), SubtreeSet::default())
     }
 
-    pub(crate) fn uncompared_peers(&self) -> Option<Subtree> {
-        self.manifest_cache.read().uncompared_peers.clone()
+    pub(crate) fn uncompared_heads(&self) -> Vec<UncomparedHeads> {
+        self.manifest_cache.read().uncompared.clone()
     }
 
-    pub(crate) fn set_uncompared_peers(&self, peers: Option<Subtree>) -> Result<()> {
-        self.update_manifest(&self.view()?, |manifest| manifest.coverage.uncompared_peers = peers)
+    pub(crate) fn set_uncompared_heads(&self, heads: Vec<UncomparedHeads>) -> Result<()> {
+        self.update_manifest(&self.view()?, |manifest| manifest.coverage.uncompared = heads)
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {

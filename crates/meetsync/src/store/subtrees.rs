@@ -93,6 +93,10 @@ impl SubtreeSet {
         self.0.iter().any(|entry| entry.holds(subtree))
     }
 
+    pub(crate) fn retain(&mut self, is_kept: impl FnMut(&Subtree) -> bool) {
+        self.0.retain(is_kept);
+    }
+
     fn absorb(&mut self, subtree: &Subtree) {
         self.0.retain(|entry| !subtree.holds(entry));
         self.0.push(subtree.clone());

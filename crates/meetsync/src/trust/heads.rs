@@ -125,9 +125,14 @@ impl Trust<'_> {
     pub(crate) fn is_too_large_to_list(&self, team: &Scope) -> Result<bool> {
         let last = self.memos.all_heads.lock().clone().filter(|all| !all.list.unlisted.is_empty());
         let Some(all) = last else { return Ok(false) };
-        let mut admins = self.admins_of(team, self.view.caps().team_admins)?.unwrap_or_default();
-        admins.extend(self.roots().iter().map(|root| Subtree::from_iter([*root])));
-        Ok(admins.iter().any(|admin| all.list.unlisted.holds(admin)))
+        Ok(self.signers_of(team)?.is_none_or(|signers| signers.iter().any(|it| all.list.unlisted.holds(it))))
+    }
+
+    /// The live chains that may have a head for `team`. `None` if they are more than an answer by heads can rest on.
+    pub(crate) fn signers_of(&self, team: &Scope) -> Result<Option<Vec<Subtree>>> {
+        let roots = self.roots().iter().map(|root| Subtree::from_iter([*root]));
+        let admins = self.admins_of(team, self.view.caps().team_admins)?;
+        Ok(admins.map(|admins| admins.into_iter().chain(roots).collect()))
     }
 
     /// Concurrent callers share one list, since each would take megabytes that no meeting's budget counts.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::device::{Device, Error};
-use crate::freshness::CalledRevoked;
+use crate::freshness::{CalledRevoked, UncomparedTimes};
 use crate::ingest::{Ledger, Note, Stamp};
 use crate::meeting::Agreement;
 use crate::platform::Platform;
@@ -19,7 +19,7 @@ pub(in crate::device) struct LeftNote {
     stamp: Stamp,
     agreements: Vec<Agreement>,
     called_revoked: Vec<(CalledRevoked, Duration)>,
-    last_uncompared: Option<Duration>,
+    uncompared: UncomparedTimes,
     /// As this start has found them, before it renewed them.
     stamps: [Vec<u8>; 2],
 }
@@ -31,14 +31,8 @@ impl LeftNote {
         let (note, left) = Note::take_from(platform.second_disk.clone().filter(|_| can_resume)?);
         ledger.note = Some(note);
         let (stamp, bytes) = left?;
-        let (agreements, called_revoked, last_uncompared) = postcard::from_bytes(&bytes).ok()?;
-        Some(Self {
-            stamp,
-            agreements,
-            called_revoked,
-            last_uncompared,
-            stamps: ledger.stamps().identities()?,
-        })
+        let (agreements, called_revoked, uncompared) = postcard::from_bytes(&bytes).ok()?;
+        Some(Self { stamp, agreements, called_revoked, uncompared, stamps: ledger.stamps().identities()? })
     }
 }
 
@@ -74,7 +68,7 @@ impl Device {
         {
             let mut agreements = self.0.agreements.lock();
             agreements.called_revoked = Arc::new(left.called_revoked);
-            agreements.uncompared.last_heard = left.last_uncompared;
+            agreements.uncompared.resume(left.uncompared);
             for agreement in left.agreements {
                 agreements.record(Agreement { generation: view.generation(), ..agreement });
             }
@@ -117,8 +111,8 @@ impl Device {
         let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
         // A disk that was mounted again may have lost the removal of a note, which is never synced.
         let boot = (Some(boot), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
-        let uncompared_peers = self.0.agreements.lock().uncompared.peers.clone();
-        let lacking = (trust.lacked_keys_hash(), trust.all_awaited(), uncompared_peers);
+        let uncompared = self.0.agreements.lock().uncompared.heads();
+        let lacking = (trust.lacked_keys_hash(), trust.all_awaited(), uncompared);
         let all = packed(&(self.key(), boot, stamps, facts, lacking));
         Ok(Some(blake3::derive_key(
             concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),
@@ -154,7 +148,7 @@ impl Device {
                 called_revoked.push(called);
             }
         }
-        Ok(packed(&(noted, called_revoked, context.uncompared.last_heard)))
+        Ok(packed(&(noted, called_revoked, context.uncompared.times())))
     }
 }
 

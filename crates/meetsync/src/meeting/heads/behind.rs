@@ -1,8 +1,9 @@
 //! The subtrees in which a partial device is **behind** on heads, and so is no witness for them.
 //!
 //! A subtree enters when the device's own list leaves it out, or it has no room there, since heads then pass it by. What a
-//! peer calls unlisted never enters, or one stolen tablet could silence every phone. `device/meet/catching_up.rs` takes a
-//! subtree out again, once the device has covered a witness there.
+//! peer leaves out never enters, since that would outlast a lying peer's revocation: it begins a wait instead
+//! (`freshness/uncompared.rs`). `device/meet/catching_up.rs` takes a subtree out again, once the device has covered a
+//! witness there.
 
 use super::offering::own_unlisted;
 use crate::meeting::parameters::Parameters;
@@ -16,7 +17,8 @@ pub fn note(host: &Host, list: Option<&HeadList>) -> Result<bool> {
     if store.keep().is_none() {
         return Ok(true);
     }
-    let mut subtrees = own_unlisted(host, list)?.to_vec();
+    let own = own_unlisted(host, list)?;
+    let mut subtrees = own.to_vec();
     // Or an earlier agreement would count again there, once the subtree is listed or has room.
     host.agreements.lock().note_heads_missed(&subtrees);
     if !store.knows_where_behind() {
@@ -25,7 +27,20 @@ pub fn note(host: &Host, list: Option<&HeadList>) -> Result<bool> {
         subtrees.extend((!list.unlisted.is_empty()).then(Subtree::default));
     }
     let noted = store.fall_behind_on_heads(&subtrees);
+    if noted.is_ok() {
+        host.agreements.lock().uncompared.leave_out(&own);
+    }
     Ok(noted.inspect_err(|error| tracing::warn!(%error, "could not record where heads were missed")).is_ok())
+}
+
+/// The subtrees of a peer's `cut` in which a partial device is not behind anyway, given that it leaves out `own`.
+pub fn cut_beyond(host: &Host, cut: &[Subtree], own: &SubtreeSet) -> Option<SubtreeSet> {
+    host.ledger.store().keep()?;
+    let mut beyond = SubtreeSet::default();
+    for subtree in cut.iter().filter(|subtree| !own.holds(subtree)) {
+        beyond.insert(subtree, host.caps().unlisted_subtrees);
+    }
+    Some(beyond).filter(|beyond| !beyond.is_empty())
 }
 
 /// What this side names as unlisted, if its own list and its room leave out `own`.

@@ -108,7 +108,12 @@ fn summary_at_hand(host: &Host, parameters: &Parameters) -> Result<Option<(Summa
     let Some(all) = trust.all_heads_at_hand().filter(|_| host.ledger.store().knows_where_behind()) else {
         return Ok(None);
     };
-    let unlisted = named_unlisted(host, parameters, &own_unlisted(host, Some(&all.list))?);
+    let own = own_unlisted(host, Some(&all.list))?;
+    let unlisted = named_unlisted(host, parameters, &own);
+    // An equal summary would not tell whether the peer is only behind there too, or its list is cut.
+    if !unlisted.iter().all(|subtree| own.holds(subtree)) {
+        return Ok(None);
+    }
     let fingerprint = Names::new(&parameters.salt).summary(&all.digest, &unlisted);
     let summary = Summary { fingerprint, vouches: parameters.vouches_for_all_heads(host, trust.view()) };
     let remainder = Remainder { open: Spans::default(), out_of_reach: heads_of(&unlisted) };

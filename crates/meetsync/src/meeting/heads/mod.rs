@@ -26,15 +26,16 @@ use lean::Lean;
 use offering::{Offering, own_unlisted};
 pub use remainder::Remainder;
 use wire::UNASKED_PAGES;
-pub use wire::{HeadsMessage, LEAN_NUMBER, LeanMessage, NUMBER, Wanted};
+pub use wire::{CUT_NUMBER, HeadsMessage, LEAN_NUMBER, LeanMessage, NUMBER, Wanted};
 
+use super::codec::List;
 use super::message::Message;
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
 use super::transfer::{Outbox, Pipeline};
 use super::{Failure, Host, Result, Side};
 use crate::freshness::CoveredHeads;
-use crate::store::Subtree;
+use crate::store::{Subtree, SubtreeSet};
 
 /// History waits for the first bytes, and then for this many for each head. A thief's long heads get no more.
 const FIRST_BYTES: u64 = 32 << 10;
@@ -54,6 +55,10 @@ pub struct Heads {
     unsent_lists: Range<u8>,
     offering: Option<Offering>,
     fetching: Option<Fetching>,
+    /// Where the peer has said that its list is cut, ahead of its index.
+    said_cut: Option<Vec<Subtree>>,
+    /// Where that is so beyond what this partial device leaves out itself, until the device has been told.
+    cut_at_peer: Option<SubtreeSet>,
     /// The bytes of facts that had crossed when it began.
     began_at: Option<u64>,
     /// Whether it has noted where it is behind, after the last head had come.
@@ -188,6 +193,7 @@ impl Heads {
     }
 
     fn make_index(&mut self, host: &Host, parameters: &Parameters) -> Result<Vec<Message>> {
+        let mut cut = None;
         let (offering, index) = match &mut self.lean {
             Lean::Comparing(it) => {
                 let common = it.common.take().ok_or(Failure::OUT_OF_TURN)?;
@@ -196,6 +202,7 @@ impl Heads {
                 it.unasked_pages = if common.is_found() { UNASKED_PAGES } else { 1 };
                 let (mut heads, unlisted) = (common.others(), own_unlisted(host, Some(&common.all.list))?);
                 heads.retain(|it| self.is_lean || !unlisted.holds(&it.head.chain));
+                cut = parameters.is_peer_partial.then(|| common.all.list.unlisted.to_vec());
                 Offering::of(host, parameters, heads, unlisted)?
             }
             _ => Offering::new(host, parameters)?,
@@ -206,7 +213,20 @@ impl Heads {
         let offering = self.offering.insert(offering);
         // The others go one by one, so that a revocation waits for one at most.
         let list = self.unsent_lists.next().map(|page| offering.list(page)).transpose()?;
-        Ok([HeadsMessage::Index(index)].into_iter().chain(list).map(Message::Heads).collect())
+        // Otherwise one device's refusals would spread to each partial device that it meets.
+        let cut = cut.filter(|cut| *cut != index.unlisted.0).map(|cut| Message::Cut(List(cut)));
+        let heads = [HeadsMessage::Index(index)].into_iter().chain(list).map(Message::Heads);
+        Ok(cut.into_iter().chain(heads).collect())
+    }
+
+    pub fn hear_cut(&mut self, subtrees: Vec<Subtree>) -> Result<()> {
+        let is_in_turn = self.fetching.is_none() && self.said_cut.replace(subtrees).is_none();
+        if is_in_turn { Ok(()) } else { Err(Failure::OUT_OF_TURN) }
+    }
+
+    /// Where the peer may hold heads that it has not offered. `freshness/uncompared.rs` has what follows from that.
+    pub fn take_cut_at_peer(&mut self) -> Option<SubtreeSet> {
+        self.cut_at_peer.take()
     }
 
     /// Returns the replies.
@@ -232,8 +252,10 @@ impl Heads {
         let reply = match (message, &mut self.fetching) {
             (HeadsMessage::Index(mut theirs), None) => {
                 theirs.vouches &= !matches!(&self.lean, Lean::Comparing(it) if it.is_unsound);
+                let cut = self.said_cut.take().unwrap_or_else(|| theirs.unlisted.0.clone());
                 self.fetching =
                     Some(Fetching::new(host, offering, theirs, self.is_lean, self.lean.unasked_pages())?);
+                self.cut_at_peer = behind::cut_beyond(host, &cut, &offering.unlisted);
                 return Ok(index);
             }
             (HeadsMessage::Begin | HeadsMessage::Index(_), _) | (_, None) => {

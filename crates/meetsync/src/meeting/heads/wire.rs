@@ -13,6 +13,7 @@ use crate::store::{RosterHead, Subtree};
 
 pub const NUMBER: u8 = 76;
 pub const LEAN_NUMBER: u8 = 77;
+pub const CUT_NUMBER: u8 = 90;
 /// A page's number is one byte, and so is a head's place in its page.
 pub const MAX_PAGES: usize = 256;
 pub const MAX_PAGE_HEADS: usize = 256;

@@ -557,6 +557,7 @@ impl Channel {
                         LACKS,
                         heads::NUMBER,
                         heads::LEAN_NUMBER,
+                        heads::CUT_NUMBER,
                         called_revoked::NUMBER,
                         runs::NUMBER,
                         removals::NUMBER,

@@ -1,6 +1,7 @@
 //! A device that keeps only some scopes holds the heads of all others, and answers from them as a whole one would, or refuses.
 
 mod behind_on_heads;
+mod cut_at_peer;
 mod many_heads;
 
 use std::sync::Arc;

@@ -116,6 +116,26 @@ fn the_revocation_of_a_leaver_ends_no_wait_for_peers_that_stay_trusted() {
     }
 }
 
+/// Revocations cross first, so the peers look cut off for a while.
+#[test]
+fn nor_does_it_if_the_handover_comes_after_it() {
+    for (count, is_same_meeting) in [(1, true), (1, false), (2, true)] {
+        let (scene, phone) = Scene::with_phone();
+        let (net, leaver) = (&scene.net, &scene.net.admin(&scene.net.root, "depots"));
+        let peers = Vec::from_iter((0..count).map(|_| net.enroll(leaver, Role::Device)));
+        let chains = Vec::from_iter([leaver].into_iter().chain(&peers).map(Member::enrollment));
+        [&phone, &scene.driver, &scene.depot].iter().for_each(|device| give(device, &chains));
+        peers.iter().for_each(|peer| scene.ask(&mut Call::new(peer, Side::Listener, &phone)));
+        give(&scene.driver, &[net.revoke(&net.root, leaver)]);
+        assert!(is_same_meeting || scene.answers_after(&phone, &scene.driver));
+        let again = peers.iter().map(|it| net.enroll_again(&net.root, it, Role::Device).enrollment());
+        give(&scene.driver, &Vec::from_iter(again));
+        assert!(!scene.answers_after(&phone, &scene.driver), "the wait has ended");
+        let phone = scene.restart(phone);
+        assert!(!scene.answers_after(&phone, &scene.driver) && scene.answers_after(&phone, &scene.depot));
+    }
+}
+
 #[test]
 fn the_revocation_of_a_thief_with_two_sponsors_ends_the_wait() {
     let (scene, phone) = Scene::with_phone();

@@ -112,3 +112,11 @@ fn so_is_what_is_said_of_the_rosters_below_conflicts() {
         assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
     }
 }
+
+#[test]
+fn so_is_what_is_said_of_a_list_of_heads_that_was_cut() {
+    let subtree = [meetsync::fact::Key([7; 32])].into_iter().collect();
+    let bytes = [&[90, 1, 1, 32][..], &[7; 32]].concat();
+    assert_eq!(Message::Cut(List(vec![subtree])).to_bytes().unwrap(), bytes);
+    assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+}

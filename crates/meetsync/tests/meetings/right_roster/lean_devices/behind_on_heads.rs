@@ -9,13 +9,13 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 use crate::same_facts::partial_devices::{keeping, reconcile};
 use crate::witnesses::answers::why;
 
-fn listing(listed_heads: usize, settings: Settings) -> Settings {
+pub fn listing(listed_heads: usize, settings: Settings) -> Settings {
     Settings { caps: Caps { listed_heads, ..settings.caps }, ..settings }
 }
 
 /// A device that keeps the region `r0`.
-struct Phone {
-    device: Device,
+pub struct Phone {
+    pub device: Device,
     platform: Platform,
     disk: FaultyDisk,
     member: Member,
@@ -23,7 +23,7 @@ struct Phone {
 }
 
 impl Phone {
-    fn join(net: &Network, place: usize, settings: Settings, depot: &Device) -> Self {
+    pub fn join(net: &Network, place: usize, settings: Settings, depot: &Device) -> Self {
         let (member, disk) = (net.teams[0][place].clone(), FaultyDisk::default());
         let platform = Platform { disk: std::sync::Arc::new(disk.clone()), ..net.platform() };
         let device = Device::join(platform.clone(), member.identity(), settings.clone()).unwrap();
@@ -31,19 +31,19 @@ impl Phone {
         Self { device, platform, disk, member, settings }
     }
 
-    fn restart(self) -> Self {
+    pub fn restart(self) -> Self {
         drop(self.device);
         let device =
             Device::open(self.platform.clone(), self.member.identity(), self.settings.clone()).unwrap();
         Self { device, ..self }
     }
 
-    fn version(&self, admin: &Member) -> Option<u64> {
+    pub fn version(&self, admin: &Member) -> Option<u64> {
         self.device.roster(&admin.scope).ok().map(|roster| roster.expect("it has one").version)
     }
 }
 
-fn further_teams(admin: &Member, count: usize) -> Vec<Fact> {
+pub fn further_teams(admin: &Member, count: usize) -> Vec<Fact> {
     (0..count).map(|it| admin.roster(&format!("{}/{it}", admin.scope), 1, &[])).collect()
 }
 
@@ -158,20 +158,6 @@ fn a_region_that_had_no_room_stays_refused_after_a_compaction() {
 
     reconcile([&phones[0].device, &depot]);
     assert!(admins.iter().all(|admin| phones[0].version(admin) == Some(100)));
-}
-
-#[test]
-fn a_peer_that_lists_nothing_changes_no_answer_of_a_phone_or_of_a_third_device() {
-    let net = Network::new();
-    let (admin, first) = (&net.teams[1][0], [net.roster(&net.teams[1][0], 1, &[])]);
-    let depot = net.device(&net.root, &first);
-    let [phone, third] = [1, 2].map(|place| Phone::join(&net, place, keeping(&["r0"]), &depot));
-    let stolen = net.device_with(&net.teams[5][4], &first, listing(1, settings()));
-    reconcile([&phone.device, &stolen]);
-    assert_eq!(phone.version(admin), Some(1));
-    let third = third.restart();
-    reconcile([&third.device, &phone.device]);
-    assert_eq!(third.version(admin), Some(1));
 }
 
 /// Each of them is an only child, and so has the whole even share of the one above.

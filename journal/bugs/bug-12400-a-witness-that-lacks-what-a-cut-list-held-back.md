@@ -1,0 +1,11 @@
+# Bug 12400: a later witness lacks the removal that a peer could not list
+
+Status: open (wrong yes). **A removal that only a device with too many teams to list holds.** It takes over 32,768 admins and latest rosters, or a thief who invents them. A device with `keep` gets no rosters of the teams that such a peer cannot list, and refuses about them until its next witness for them. If that witness lacks the removal too, the device allows the removed member. Revoke the thief, and let whole devices meet each other.
+
+**Found by** reading, with the fix of [bug 11015](bug-11015-phones-allow-removed-members-behind-an-old-depot.md), of which it is what remains. It is [bug 9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) with another cause.
+
+**Cause.** The phone knows that heads have passed it by, but not which. A later whole witness ends its wait, and so does any witness a period later. Where the phone's own list is cut as well, any witness that lists the subtree will do.
+
+**Tried.** The wait has ended the cases in which no further witness is met, or only another phone. No refusal can end the rest, short of one that only the same peer can lift. A lost depot or one lying tablet would then silence a phone for good. Moving those heads needs a list without a bound, which a thief could make as long as she likes.
+
+**Test.** `the_removal_counts_even_if_the_next_whole_witness_lacks_it` is marked.
