@@ -1,6 +1,6 @@
 # Bug 11018: a raised region stays refused for a period
 
-Status: open (stall). If a region of about 100 teams or more fills its allowance and is raised, a device can refuse all its teams as `fact_awaited` for one period, although it has met the peer that brought the rosters and holds them all. Raise an allowance before it is full.
+Status: fixed.
 
 **Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. It was bred by the fix of [bug 11106](bug-11106-a-full-region-passes-over-removals.md).
 
@@ -8,6 +8,8 @@ With 300 teams, 5 of 6 depots refused all of them after five complete meetings a
 
 **Cause.** By reading, each declined roster that is pushed out of the list leaves a wait for its signer. Over 64 of those become one wait for the region with `Cause::Unnamed`, which no meeting ends, even if all had the same peer as their cause.
 
-**Not fixed.** `widen_held_back` could keep a common cause. But `end_held_back` looks for skipped subtrees only above a wait, so a wider wait could then end although the peer had skipped a part of it.
+**Fix.** A full list first merges the entries of one peer, and the wider entry keeps that peer. A meeting that ends a wait leaves it in place for each part that it has left out, because that part was full on either side.
 
-**Test.** None yet.
+**Tests.** `one_meeting_ends_all_the_waits_that_its_peer_has_caused` and the test after it, in `meetings/same_facts/no_room/unsampled.rs`.
+
+**Cost.** A part that was left out stays refused until that peer has brought it, or for one period with room. Entries of different peers are still merged into one that no meeting ends, if none of those peers has eight around the busiest subtree.

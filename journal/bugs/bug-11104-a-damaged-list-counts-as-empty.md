@@ -12,4 +12,4 @@ If no copy of the file `awaited` could be read at a start, the device went on as
 
 **Cost.** All teams are refused for one period, or until the operator's declaration.
 
-**What is left.** The gap stops no answer about keys. So revocations that a full subtree had no room for are still forgotten if no copy of the list can be read or written, as bug 2200 says. That stays open as [bug 11913](bug-11913-awaited-revocations-are-lost-with-their-list.md).
+**What is left.** The gap stops no answer about keys. So revocations that a full subtree had no room for were still forgotten if no copy of the list can be read or written, as bug 2200 says. That was [bug 11913](bug-11913-awaited-revocations-are-lost-with-their-list.md).

@@ -1,6 +1,6 @@
 # Bug 11919: a phone awaits a roster that it had no room for, although a higher one has come
 
-Status: open (stall). If another region has filled its allowance on a device with `keep`, the device can go on refusing those teams as `fact_awaited` after `compact`, although finished meetings have brought their latest rosters. It waits for an older version that no peer sends to it. By the code, that ends after one period. Run `compact` before a region is full.
+Status: fixed.
 
 **Found by** a draft of a test for [bug 11302](bug-11302-phones-vouch-where-heads-passed-them-by.md). Release 0.3.0 has it too. The fix of [bug 11108](bug-11108-a-wiped-phone-awaits-a-former-head.md) does not cover it.
 
@@ -8,6 +8,8 @@ Forty teams of another region signed version after version, until a phone declin
 
 **Cause.** By reading, `Ledger::is_missing` lets a higher head end the wait only for a roster that the disk lacks, and not for one that a full subtree has declined. Of other scopes a partial device is sent only the heads, so the declined version never comes again.
 
-**Not fixed.** No fix has been attempted yet.
+**Fix.** A higher head of the same signer now ends that wait too.
 
-**Test.** `test_it_has_declined_versions_that_are_replaced_since` in `processes/right_roster/test_after_a_full_subtree.py` is marked.
+**Test.** `test_it_has_declined_versions_that_are_replaced_since` in `processes/right_roster/test_after_a_full_subtree.py`.
+
+**Cost.** None.

@@ -23,6 +23,8 @@ After a period with room, a verified roster is given up only if the same or a hi
 - The declaration that ends waits for revocations does not end it. The one that closes the gap does.
 - A partial device would have waited for good for a former head of another scope. [Bug 11108](../bugs/bug-11108-a-wiped-phone-awaits-a-former-head.md) ends that.
 
+Since [bug 11013](../bugs/bug-11013-a-removal-that-a-full-subtree-declined-is-given-up.md), the rule also covers the rosters that a full subtree has declined.
+
 ## What it costs
 
 - Promise 10 has a further case that needs a person.

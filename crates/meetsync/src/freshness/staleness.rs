@@ -151,7 +151,7 @@ fn fact_awaited(signer: &Key, team: &Option<Scope>, version: &Option<u64>) -> St
     match team.as_ref().zip(*version) {
         Some((team, version)) => format!(
             "it lacks version {version} of the roster of \"{team}\", which {signer:.8} signed, and which was lost from its \
-             store or declined by its disk; meet a device that has the fact, or have an admin sign a version above \
+             store or found no room; meet a device that has the fact, or have an admin sign a version above \
              {version}, even if stale. If nobody can, wait for one period with room, and then declare that the facts were \
              handed in again. That allows any member whom the lost roster removed"
         ),
@@ -160,7 +160,7 @@ fn fact_awaited(signer: &Key, team: &Option<Scope>, version: &Option<u64>) -> St
              that key, or damage has left only a trace of such a roster; if that key's allowance is used up, have its \
              sponsor raise it or revoke the key. Then meet a device that has the fact, and each device that brought \
              rosters while there was no room. Otherwise this ends after one period with room. But it does not give up \
-             revocations that it has seen: if the refusal stays, rescue {signer:.8} under a fresh key, or import them all \
+             rosters or revocations that it has seen: if the refusal stays, rescue {signer:.8} under a fresh key, or import them all \
              and declare that they were handed in again"
         ),
     }

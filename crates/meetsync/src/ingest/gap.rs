@@ -51,6 +51,8 @@ pub(crate) enum Cause {
     /// The device has caught up from a witness that lacked something, and has met no better one. It passes that warning
     /// on. Its own answers do not count that witness anyway, so this cause stops none, and a liar gains nothing by it.
     Inherited,
+    /// No disk has taken a list that awaited revocations. This opens no gap: the next start awaits them anew.
+    LostList,
 }
 
 impl Cause {
@@ -123,6 +125,8 @@ impl Gap {
             }
         }
         marked.extend((has_unreadable && copies.is_empty()).then_some(Cause::Unnamed));
+        let for_next_start = Mutex::new(marked.iter().copied().filter(|it| *it == Cause::LostList).collect());
+        marked.retain(|cause| *cause != Cause::LostList);
         let mut copies = copies.into_iter();
         let first: Waits = copies.next().unwrap_or_default();
         // Either write may have failed. The second copy's time was counted up to another moment.
@@ -131,7 +135,7 @@ impl Gap {
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
-        let (for_next_start, save_at) = Default::default();
+        let save_at = Mutex::default();
         Ok(Self { disks, network, clock, most_causes, for_next_start, waits, started, save_at })
     }
 
@@ -163,6 +167,11 @@ impl Gap {
             *self.for_next_start.lock() = causes;
             self.save(Waits::clone(&self.waits()));
         }
+    }
+
+    /// Whether the last run has left awaited revocations unsaved. To be asked at the start.
+    pub fn tells_of_lost_list(&self) -> bool {
+        self.for_next_start.lock().contains(&Cause::LostList)
     }
 
     fn close(&self, has_ended: impl Fn(&Wait) -> bool) {
@@ -251,7 +260,10 @@ fn mark(disk: &dyn Disk, unsaved: Vec<Cause>) -> Result<bool> {
     };
     let name = match call_it(name) {
         // This cause lasts as long as any, and its name needs little room in the folder.
-        Err(_) if !unsaved.is_empty() => call_it(marker_name([Cause::Unnamed]))?,
+        Err(_) if !unsaved.is_empty() => {
+            let lost_list = unsaved.iter().copied().find(|cause| *cause == Cause::LostList);
+            call_it(marker_name([Cause::Unnamed].into_iter().chain(lost_list)))?
+        }
         name => name?,
     };
     // A backup that is copied over the folder brings a second one.
@@ -265,6 +277,7 @@ fn marker_name(causes: impl IntoIterator<Item = Cause>) -> String {
         Cause::Import(batch) => format!("-import-{batch}"),
         Cause::Unnamed => "-unnamed".into(),
         Cause::Inherited => "-inherited".into(),
+        Cause::LostList => "-list".into(),
     });
     words.reduce(|all, next| all + &next).map_or(ALL_SAVED.into(), |words| format!("{FILE}{words}"))
 }
@@ -278,6 +291,7 @@ fn causes_in(name: &str) -> Option<Vec<Cause>> {
             "import" => Cause::Import(words.next()?.parse().ok()?),
             "unnamed" => Cause::Unnamed,
             "inherited" => Cause::Inherited,
+            "list" => Cause::LostList,
             _ => return None,
         });
     }

@@ -139,6 +139,23 @@ impl Ledger {
 
     /// The widest live subtrees below `top` that have no room, those of devices too.
     pub(super) fn without_room_below(&self, view: &View, top: &Subtree) -> Result<Vec<Subtree>> {
+        self.widest_below(view, top, |subtree| Ok(self.options.allowances.level(view, subtree)?.lacks_room()))
+    }
+
+    /// The widest live subtrees that are full, or may have been so before they got room.
+    pub(super) fn maybe_once_full(&self, view: &View) -> Result<Vec<Subtree>> {
+        self.widest_below(view, &Subtree::default(), |it| {
+            self.options.allowances.may_have_been_full(view, it)
+        })
+    }
+
+    /// The widest live subtrees below `top` that are large enough to fill some allowance, and pass `test`.
+    fn widest_below(
+        &self,
+        view: &View,
+        top: &Subtree,
+        test: impl Fn(&Subtree) -> Result<bool>,
+    ) -> Result<Vec<Subtree>> {
         let allowances = &self.options.allowances;
         let least =
             (allowances.device_bytes.min(allowances.team_bytes).min(allowances.region_bytes) / 4 * 3).max(1);
@@ -146,8 +163,8 @@ impl Ledger {
         while let Some(parent) = open.pop() {
             for subtree in self.room.large.of(view, &parent, least)? {
                 if view.first_revoked(&subtree)?.is_none() {
-                    let lacks_room = !parent.is_empty() && allowances.level(view, &subtree)?.lacks_room();
-                    if lacks_room { full.push(subtree) } else { open.push(subtree) }
+                    let passes = !parent.is_empty() && test(&subtree)?;
+                    if passes { full.push(subtree) } else { open.push(subtree) }
                 }
             }
         }

@@ -99,7 +99,6 @@ class AwaitedRevocations(FullTeam):
     def test_control_the_list_outlasts_a_restart(self):
         self.assert_no_yes(is_damaged=False)
 
-    @known_issue(11913, "a yes for a revoked key")
     def test_no_copy_of_the_list_can_be_read(self):
         self.assert_no_yes(is_damaged=True)
 
@@ -128,7 +127,6 @@ class FullRegionOnAPhone(ProcessTest):
     def test_control_it_has_declined_nothing(self):
         self.assert_it_answers_after_a_compaction(last=3)
 
-    @known_issue(11919, "fact_awaited")
     def test_it_has_declined_versions_that_are_replaced_since(self):
         self.assert_it_answers_after_a_compaction(last=25)
 

@@ -2,6 +2,7 @@
 //! [gap](crate::ingest::gap). No failure of the disk leaves one without a trace.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -140,6 +141,8 @@ impl AwaitedFacts {
         if rosters.is_empty() {
             return true;
         }
+        // The check of the names stays due until the list is saved, so no gap has to stand in for these.
+        Arc::make_mut(&mut self.saved.lock()).facts.extend(rosters.iter().cloned().map(Awaited::unstored));
         self.add_unstored(rosters);
         self.retry_saving()
     }

@@ -13,7 +13,7 @@ use crate::fact::{FactId, NetworkId};
 use crate::ingest::IngestOptions;
 use crate::ingest::gap::{Cause, Gap};
 use crate::platform::{Clock, Disk};
-use crate::store::{Result, Store, StoreError, files, write_note};
+use crate::store::{Result, Store, StoreError, Subtree, files, write_note};
 
 const FILE: &str = "awaited";
 
@@ -82,8 +82,8 @@ pub(in crate::ingest) struct AwaitedFacts {
     pub(super) most_unstored: usize,
     pub(super) gap: Arc<Gap>,
     pub(super) list: Mutex<Arc<List>>,
-    /// The last list that any disk has taken.
-    saved: Mutex<Arc<List>>,
+    /// What the next start would await: the last list that any disk has taken, and what the second folder names.
+    pub(super) saved: Mutex<Arc<List>>,
     /// The uptime at the start, until the list has been reviewed. Held while the list is changed and saved.
     pub(super) started: Mutex<Option<Duration>>,
     /// The uptime at which to write the list again, if a disk has not taken it.
@@ -112,8 +112,12 @@ impl AwaitedFacts {
         });
         if is_lost {
             this.gap.open(Cause::Unnamed);
-            // Or each start would begin the gap's period anew.
-            this.save(List::default());
+        }
+        if is_lost || this.gap.tells_of_lost_list() {
+            let mut list = List::clone(&this.list.lock());
+            list.add(Awaited::for_lost_list(Subtree::default()), usize::MAX);
+            // Or each start would begin the period anew.
+            this.save(list);
         }
         let for_store = this.clone();
         store.on_lost_rosters(Box::new(move |rosters| match rosters {
@@ -164,9 +168,13 @@ impl AwaitedFacts {
             *self.saved.lock() = list;
             self.gap.open_at_next_start(Vec::new());
         } else {
-            let saved: HashSet<FactId> = self.saved.lock().facts.iter().map(|fact| fact.id).collect();
-            let unsaved = list.facts.iter().filter(|fact| fact.hides_rosters() && !saved.contains(&fact.id));
-            self.gap.open_at_next_start(unsaved.map(|fact| fact.cause).unique().collect());
+            let saved = self.saved.lock().clone();
+            let ids: HashSet<FactId> = saved.facts.iter().map(|fact| fact.id).collect();
+            let unsaved = list.facts.iter().filter(|fact| fact.hides_rosters() && !ids.contains(&fact.id));
+            let mut revocations = list.facts.iter().filter(|fact| fact.is_of_revocations());
+            let are_saved = revocations.all(|new| saved.facts.iter().any(|old| old.has_revocations_of(new)));
+            let causes = unsaved.map(|fact| fact.cause).chain((!are_saved).then_some(Cause::LostList));
+            self.gap.open_at_next_start(causes.unique().collect());
         }
         let written: Result<()> = written.into_iter().collect();
         let save_at = written.is_err().then(|| self.clock.uptime() + RETRY_AFTER);

@@ -8,6 +8,7 @@
 //! the peer and the sample's signers, if that is narrower than the full one.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -15,10 +16,10 @@ use itertools::Itertools;
 use super::{Awaited, Class, Kind, Ledger, List, SAMPLE_BYTES, SAMPLE_FACTS, least_time_since};
 use crate::Caps;
 use crate::fact::limits::MAX_FACT_BYTES;
-use crate::fact::{FactId, Key};
+use crate::fact::{FactId, Key, Role};
 use crate::ingest::gap::Cause;
-use crate::store::Subtree;
 use crate::store::address::{Spans, Tier};
+use crate::store::{Result, Subtree, busiest_subtree};
 
 impl Awaited {
     /// An entry for such a subtree. The entry's id is not that of any fact.
@@ -88,36 +89,71 @@ impl List {
         }
     }
 
-    /// Replaces the entries in `subtree` by a single one, which no meeting ends.
-    pub(super) fn widen_held_back(&mut self, subtree: Subtree) {
-        self.facts.retain(|fact| fact.kind != Kind::HeldBack || !subtree.holds(&fact.chain));
-        self.facts.push(Awaited::held_back(subtree, Cause::Unnamed));
+    /// Makes room by replacing some entries in or around the `busiest` subtree by a single one. Those of one peer go
+    /// first, since no meeting ends an entry that stands for several peers.
+    pub(super) fn widen_held_back(&mut self, busiest: Subtree) {
+        let all = self.facts.iter().filter(|fact| fact.kind == Kind::HeldBack);
+        let by_cause = all.clone().map(|fact| (fact.cause, &fact.chain)).into_group_map();
+        let of_one = by_cause.into_iter().filter_map(|(cause, chains)| {
+            let top = busiest_subtree(chains.iter().copied());
+            let count = chains.iter().filter(|chain| top.holds(chain)).count();
+            // A thief's entries must not widen a few honest ones, nor any in another part of the tree.
+            (count >= SAMPLE_FACTS && top.len() > 1 && top.holds(&busiest)).then_some((count, cause, top))
+        });
+        let (top, only) = of_one.max().map_or((busiest, None), |(_, cause, top)| (top, Some(cause)));
+        let is_replaced = |fact: &mut Awaited| {
+            fact.kind == Kind::HeldBack && top.holds(&fact.chain) && only.is_none_or(|it| it == fact.cause)
+        };
+        let causes = self.facts.extract_if(.., is_replaced).map(|fact| fact.cause).collect_vec();
+        let wider = Awaited::held_back(top, causes.into_iter().all_equal_value().unwrap_or(Cause::Unnamed));
+        self.facts.push(wider);
     }
 }
 
 impl Ledger {
     /// A meeting that began at `as_of` has brought all that `peer` holds outside full subtrees, and has `agreed` on these
-    /// spans. The subtrees of the `skipped` keys were full only at the peer.
+    /// spans. The subtrees of the `skipped` keys were full only at the peer. A wait goes on in each part that the
+    /// meeting has left out.
     pub(crate) fn end_held_back(&self, peer: Key, as_of: Duration, agreed: &Spans, skipped: &[Key]) {
         let is_of_peer =
             |fact: &Awaited| fact.kind == Kind::HeldBack && fact.cause == Cause::HeldBackBy(peer);
         if !self.awaited.list.lock().facts.iter().any(is_of_peer) {
             return;
         }
-        // While it is full, another meeting may just have declined more.
-        let Ok(full) = self.store().view().and_then(|view| self.without_room(&view)) else { return };
+        let Ok((full, skipped_admins)) = self.unsearched(skipped) else { return };
         let (started, now) = (*self.awaited.started.lock(), self.options.clock.uptime());
+        let is_agreed = |subtree: &Subtree| {
+            [Tier::Members, Tier::Rest]
+                .iter()
+                .all(|tier| agreed.gaps(&tier.subtree(subtree)).next().is_none())
+        };
         self.awaited.change(|list| {
             let passed = least_time_since(list.as_of, started, now);
-            list.facts.retain(|fact| {
-                let is_agreed = |tier: Tier| agreed.gaps(&tier.subtree(&fact.chain)).next().is_none();
+            let has_ended = |fact: &mut Awaited| {
                 // A partial peer agrees on only a part, and so does any peer beside a smaller subtree that is full.
                 let was_searched = !fact.chain.iter().any(|key| skipped.contains(key))
                     && fact.waited.is_some_and(|it| it.saturating_add(passed) >= now.saturating_sub(as_of));
-                !is_of_peer(fact)
-                    || full.iter().any(|full| full.holds(&fact.chain))
-                    || !(was_searched || [Tier::Members, Tier::Rest].into_iter().all(is_agreed))
-            });
+                // While it is full, another meeting may just have declined more.
+                is_of_peer(fact)
+                    && !full.iter().any(|full| full.holds(&fact.chain))
+                    && (was_searched || is_agreed(&fact.chain))
+            };
+            for ended in list.facts.extract_if(.., has_ended).collect_vec() {
+                let parts = full.iter().chain(&skipped_admins).filter(|part| ended.chain.holds(part));
+                for part in parts.filter(|part| !is_agreed(part)) {
+                    let entry =
+                        Awaited { waited: ended.waited, ..Awaited::held_back(part.clone(), ended.cause) };
+                    list.add(entry, self.store().caps().awaited_facts);
+                }
+            }
         });
+    }
+
+    /// The subtrees that are full here, and those of the admins among the `skipped` keys.
+    fn unsearched(&self, skipped: &[Key]) -> Result<(Arc<[Subtree]>, Vec<Subtree>)> {
+        let trust = self.trust()?;
+        let grants = skipped.iter().map(|key| trust.live_grants(key)).flatten_ok();
+        let admins = grants.filter_ok(|grant| grant.role == Role::Admin).map_ok(|grant| grant.subtree());
+        Ok((self.without_room(trust.view())?, admins.try_collect()?))
     }
 }

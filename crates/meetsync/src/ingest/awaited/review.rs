@@ -6,6 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::{Awaited, Class, Evidence, Kind, Ledger, List, QUIET, SAVES_PER_PERIOD, least_time_since};
+use crate::ingest::gap::Cause;
 use crate::store::{Result, View, unless_rewritten};
 
 impl Ledger {
@@ -33,6 +34,10 @@ impl Ledger {
         }
         let (is_due, mut below) = (started.is_some() || passed >= period / SAVES_PER_PERIOD, Vec::new());
         for fact in &before.facts {
+            if let Some(narrower) = self.narrow_lost_list(view, fact)? {
+                below.extend(narrower);
+                continue;
+            }
             let has_room = !is_disk_full
                 && !fact.is_lasting()
                 && !full.iter().any(|subtree| subtree.holds(&fact.chain))
@@ -55,9 +60,10 @@ impl Ledger {
                 // A subtree below it that has no room yet must not share its time, and so gets a wait of its own.
                 if has_room {
                     let full = self.without_room_below(view, &fact.chain)?.into_iter();
-                    below.extend(
-                        full.map(|full| Awaited::revocations(full, *since, names.clone(), Evidence::Passing)),
-                    );
+                    below.extend(full.map(|full| match fact.cause {
+                        Cause::LostList => Awaited::for_lost_list(full),
+                        _ => Awaited::revocations(full, *since, names.clone(), Evidence::Passing),
+                    }));
                 }
             }
             if !is_over {

@@ -208,11 +208,8 @@ fn nor_in_a_provisioning() {
         };
         stage.sweep(failing, provision, &mut gaps);
     }
-    // Only a write that the names have missed, or a list of awaited facts that neither disk has taken, may leave more to
-    // do than meeting a witness.
+    // Only a write that the names have missed may leave more to do than meeting a witness.
     gaps.retain(|run| !run.ends_with("(write acknowledged)") && !run.ends_with("(sync acknowledged)"));
-    let is_about_the_list = |run: &str| run.ends_with(" seal.new)") || run.ends_with(" awaited.new)");
-    gaps.retain(|run| !(run.starts_with("Writes") && is_about_the_list(run)));
     assert_eq!(gaps, [""; 0]);
 }
 

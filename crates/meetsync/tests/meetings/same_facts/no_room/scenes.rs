@@ -151,7 +151,7 @@ fn a_stolen_tablet_stops_no_answer_outside_its_own_subtree_and_stays_within_its_
 }
 
 #[test]
-fn a_declined_roster_whose_only_copy_is_lost_is_given_up_a_period_after_the_raise() {
+fn a_declined_roster_whose_only_copy_is_lost_can_be_given_up_a_period_after_the_raise() {
     let net = Network::new();
     let admin = &net.teams[0][0];
     let history = [junk(&net, admin, TEAM_BYTES - 8000), vec![roster(admin, 7, &[], 0)]].concat();
@@ -162,6 +162,8 @@ fn a_declined_roster_whose_only_copy_is_lost_is_given_up_a_period_after_the_rais
         give(&west, news);
         west.restart();
         west.meet(&east);
+        assert_eq!(west.version(&admin.scope), None);
+        west.declare_handed_in_again().unwrap();
         west.version(&admin.scope)
     };
     assert_eq!(after(100, &[]), None);

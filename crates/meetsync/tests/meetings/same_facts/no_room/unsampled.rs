@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meetsync::Device;
 use meetsync::fact::{Fact, Role};
+use meetsync::{Device, Staleness};
 use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{Member, Network};
 
@@ -70,11 +70,13 @@ fn its_teams_wait_for_that_peer_here_and_at_the_neighbours() {
 fn a_peer_that_never_returns_costs_one_period() {
     let net = Network::new();
     let mut scene = Scene::new(&net, 20);
-    scene.decline(&net.teams[17][4], &scene.admins);
+    scene.decline(&net.teams[17][4], &scene.admins[..8]);
     scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 0);
     net.clock.advance(settings().stale_after);
     scene.depot.hear(&[]);
-    assert_eq!(scene.count(&scene.depot, 1), 20);
+    // The eight removals that it has seen stay awaited.
+    assert_eq!(scene.count(&scene.depot, 1), 12);
 }
 
 #[test]
@@ -135,7 +137,6 @@ fn revocations_that_it_has_held_all_along_stop_no_new_key_after_a_raise() {
 }
 
 #[test]
-#[should_panic(expected = "the removal is given up")] // Known issue: bug 11013.
 fn a_removal_that_a_full_subtree_has_declined_allows_nobody_after_a_period() {
     let net = Network::new();
     let mut scene = Scene::new(&net, 1);
@@ -145,4 +146,80 @@ fn a_removal_that_a_full_subtree_has_declined_allows_nobody_after_a_period() {
     net.clock.advance(settings().stale_after);
     scene.depot.hear(&[]);
     assert_eq!(scene.count(&scene.depot, 1), 0, "the removal is given up");
+}
+
+#[test]
+fn that_refusal_names_the_roster_and_has_the_cures_of_a_lost_one() {
+    for cure in 0..4 {
+        let net = Network::new();
+        let mut scene = Scene::new(&net, 2);
+        let admin = scene.admins[0].clone();
+        let carrier = scene.decline(&net.teams[17][4], &scene.admins[..1]);
+        scene.raise();
+        net.clock.advance(settings().stale_after);
+        scene.depot.hear(&[]);
+        scene.depot.restart();
+        scene.depot.hear(&[]);
+        let why =
+            Staleness::FactAwaited { signer: admin.key(), team: Some(admin.scope.clone()), version: Some(2) };
+        assert_eq!(
+            (scene.depot.status().unwrap().partly_stale, scene.count(&scene.depot, 1)),
+            (Some(why), 1)
+        );
+        match cure {
+            0 => _ = scene.depot.meet(&carrier),
+            1 => give(&scene.depot, &[net.roster(&admin, 3, &[])]),
+            2 => give(&scene.depot, &[net.revoke(&net.teams[0][0], &admin)]),
+            _ => scene.depot.declare_handed_in_again().unwrap(),
+        }
+        assert_eq!(scene.depot.status().unwrap().partly_stale, None, "{cure}");
+    }
+}
+
+#[test]
+fn a_thiefs_highest_version_stops_only_her_team_and_nothing_once_she_is_revoked() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 3);
+    let thief = scene.admins[0].clone();
+    scene.depot.hear(&[scene.history.clone(), vec![net.roster(&thief, u64::MAX, &[])]].concat());
+    scene.raise();
+    net.clock.advance(settings().stale_after);
+    scene.depot.hear(&[]);
+    assert_eq!(scene.count(&scene.depot, 1), 2);
+    give(&scene.depot, &[net.revoke(&net.teams[0][0], &thief)]);
+    assert_eq!(scene.depot.version(&thief.scope), Some(0));
+}
+
+/// Each roster that the list has no place for leaves a wait for its signer, and those have no place either.
+fn crowded(net: &Network) -> (Scene<'_>, Vec<Fact>) {
+    let mut scene = Scene::new(net, 200);
+    let removals = Vec::from_iter(scene.admins.iter().map(|it| net.roster(it, 2, &[])));
+    for some in removals.chunks(7) {
+        scene.depot.meet(&net.device(&net.teams[17][4], &[&scene.history, some].concat()));
+    }
+    scene.raise();
+    assert_eq!(scene.count(&scene.depot, 1), 0);
+    let all = [&scene.history[..], &removals].concat();
+    (scene, all)
+}
+
+#[test]
+fn one_meeting_ends_all_the_waits_that_its_peer_has_caused() {
+    let net = Network::new();
+    let (scene, all) = crowded(&net);
+    scene.depot.meet(&net.device(&net.teams[17][4], &all));
+    assert_eq!(scene.count(&scene.depot, 2), 200);
+}
+
+#[test]
+fn but_not_for_a_part_that_is_full_at_that_peer() {
+    let net = Network::new();
+    let (scene, all) = crowded(&net);
+    let (skipped, peer) = (&scene.admins[0], Node::new(&net, 17, &all));
+    give(&peer, &junk(&net, skipped, TEAM_BYTES));
+    peer.hear(&[all.clone(), junk(&net, skipped, 60_000)].concat());
+    give(&scene.depot, &[junk(&net, skipped, 30_000), vec![all[all.len() - 200].clone()]].concat());
+    scene.depot.meet(&peer);
+    scene.depot.hear(&[]);
+    assert_eq!((scene.depot.version(&skipped.scope), scene.count(&scene.depot, 2)), (None, 199));
 }

@@ -100,13 +100,13 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         return [
           `It lacks version ${version} of the roster of “${team}”, which `,
           keyLink(signer),
-          ` signed, and which was lost from its store or declined by its disk. Bring it near a device that has the fact, or have an admin sign a version above ${version}. If nobody can, wait for one period with room, and then run meetsync declare-current --handed-in-again. That allows any member whom the lost roster removed.`,
+          ` signed, and which was lost from its store or found no room. Bring it near a device that has the fact, or have an admin sign a version above ${version}. If nobody can, wait for one period with room, and then run meetsync declare-current --handed-in-again. That allows any member whom the lost roster removed.`,
         ];
       }
       return [
         "It had no room for a roster or an enrollment that ",
         keyLink(signer),
-        " signed, or for rosters or revocations below that key, or damage has left only a trace of such a roster. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, and each device that brought rosters while there was no room. Otherwise this ends after one period with room. It does not give up revocations that it has seen: if this stays, rescue that key under a fresh one, or import them all and run meetsync declare-current --handed-in-again.",
+        " signed, or for rosters or revocations below that key, or damage has left only a trace of such a roster. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact, and each device that brought rosters while there was no room. Otherwise this ends after one period with room. It does not give up rosters or revocations that it has seen: if this stays, rescue that key under a fresh one, or import them all and run meetsync declare-current --handed-in-again.",
       ];
     case "facts_missed":
       if (!peer) return `Its disk has lost or declined facts that it cannot name, and that could change any team. If an import has failed, repeat it. ${HOW_A_GAP_ENDS}`;
