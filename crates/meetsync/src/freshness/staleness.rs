@@ -120,8 +120,8 @@ too many came to remember them all: give it them all, and then declare that they
         "it keeps only some scopes, and this answer could depend on another: that of the key, of a member on the \
          roster, or of the team if its highest version is in conflict; ask a whole device, or add that scope to `keep`. Only a whole device denies a key \
          that is unknown or cut off; if it is a new key of a kept scope, meet a device that knows it. After meeting a device of \
-         release 0.2.0, it answers for another scope's team only once it has finished a meeting with an upgraded device that \
-         keeps that team"
+         release 0.2.0, or one with too many teams to list, it answers for another scope's team only once it has finished a meeting \
+         with an upgraded device that keeps that team and lists it"
     )]
     NotKept,
     /// The answer would be yes, but an age was demanded, and no bulletin that recent clears the key.

@@ -79,7 +79,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         " Bring it near a device that has lately heard from the key’s coordinator. If that does not help, check the date on both.",
       ];
     case "not_kept":
-      return "It keeps only some scopes. Of other teams, it answers only for those on their rosters, and not during a conflict. For the rest, and for a key that is unknown or cut off, ask a whole device. After meeting a device of release 0.2.0, it answers for other teams only once it has met an upgraded device that keeps them.";
+      return "It keeps only some scopes. Of other teams, it answers only for those on their rosters, and not during a conflict. For the rest, and for a key that is unknown or cut off, ask a whole device. After meeting a device of release 0.2.0, or one with too many teams to list, it answers for other teams only once it has met an upgraded device that keeps and lists them.";
     case "witness_untrusted":
       return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
     case "revocation_declined":
