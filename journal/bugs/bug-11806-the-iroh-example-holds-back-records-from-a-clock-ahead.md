@@ -8,4 +8,4 @@ Status: open (stall). **The iroh example, with a clock that is over ten minutes 
 
 **Not fixed.** The example would have to date its records by another clock than the one that iroh-docs reads. Its README now states the limit.
 
-**Test.** None yet. The find needs libfaketime, which the suite does not use.
+**Test.** `test_a_record_crosses_from_a_clock_that_is_far_ahead` is marked.

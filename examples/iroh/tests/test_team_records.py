@@ -6,10 +6,22 @@ import subprocess
 import threading
 import time
 import unittest
+from unittest import mock
 
+from known_issues import known_issue
 from support import GIVE_UP_SECONDS, ProcessTest, comes_to_hold
 
 TEAM = "north/team-17"
+CLOCK_AHEAD = r"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += 60 * MINUTES;
+    return result;
+}
+"""
 
 
 class App:
@@ -115,6 +127,31 @@ class TeamRecords(ProcessTest):
         self.wait(lambda: len(ana.records()) == 500)
         ben = App(self.ben, ana)
         self.wait(lambda: ben.records() == ana.records())
+
+    def start_with_record_from_ahead(self, minutes):
+        """Returns the app that should get it, once a record has crossed the other way."""
+        self.sign_roster(*self.devices)
+        self.serve(*self.devices)
+        shim = self.home / "clock.so"
+        command = ["cc", "-shared", "-fPIC", f"-DMINUTES={minutes}", "-xc", "-", "-o", shim]
+        subprocess.run(command, input=CLOCK_AHEAD, text=True, check=True)
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(shim)):
+            ana = App(self.ana)
+        ana.set("from ahead", "1")
+        self.wait(ana.records)
+        ben = App(self.ben, ana)
+        ben.set("on time", "2")
+        self.wait(lambda: "on time" in ana.records())
+        return ben
+
+    def test_a_record_crosses_from_a_clock_that_is_a_little_ahead(self):
+        ben = self.start_with_record_from_ahead(minutes=5)
+        self.wait(lambda: "from ahead" in ben.records())
+
+    @known_issue(11806, "the record is held back")
+    def test_a_record_crosses_from_a_clock_that_is_far_ahead(self):
+        ben = self.start_with_record_from_ahead(minutes=60)
+        self.assertTrue(comes_to_hold(lambda: "from ahead" in ben.records(), seconds=10), "the record is held back")
 
     def test_a_trusted_key_that_is_not_on_the_roster_is_refused(self):
         self.sign_roster(self.ana, self.ben)
