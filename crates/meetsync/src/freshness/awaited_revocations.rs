@@ -32,7 +32,10 @@ impl AnswerContext<'_> {
         let grants = fact.chain.last().map(|top| self.trust.live_grants(top)).transpose()?;
         let mut subtrees = Vec::from_iter(grants.iter().flatten().map(Grant::subtree));
         // A peer's account can name a chain that no enrollment bears out.
-        if !fact.is_lasting() && !subtrees.contains(&fact.chain) {
+        if !fact.is_lasting()
+            && !subtrees.contains(&fact.chain)
+            && !fact.may_be_handed_over(self.trust.view())?
+        {
             subtrees.clear();
         }
         subtrees.push(fact.chain);

@@ -30,7 +30,8 @@ impl Ledger {
             .iter()
             .filter(|fact| !matches!(fact.class(), Class::Teams | Class::CalledFull) && fact.chain.len() > 1);
         for signer in of_keys.filter(|fact| !fact.is_quiet()).map(|fact| &fact.chain).unique() {
-            is_signer_full.insert(signer, self.options.allowances.level(view, signer)?.lacks_room());
+            let lacks_room = self.options.allowances.level(view, signer)?.lacks_room();
+            is_signer_full.insert(signer, lacks_room && view.first_revoked(signer)?.is_none());
         }
         let (is_due, mut below) = (started.is_some() || passed >= period / SAVES_PER_PERIOD, Vec::new());
         for fact in &before.facts {
@@ -46,7 +47,7 @@ impl Ledger {
             let is_timed = has_room || fact.class() == Class::CalledFull;
             let waited =
                 is_timed.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
-            if !self.is_missing(view, fact)? {
+            if !self.is_missing(view, fact)? && !fact.may_be_handed_over(view)? {
                 continue;
             }
             let is_over = fact.is_quiet() || waited.is_some_and(|waited| waited >= fact.lasts(period));
@@ -62,7 +63,10 @@ impl Ledger {
                     let full = self.without_room_below(view, &fact.chain)?.into_iter();
                     below.extend(full.map(|full| match fact.cause {
                         Cause::LostList => Awaited::for_lost_list(full),
-                        _ => Awaited::revocations(full, *since, names.clone(), Evidence::Passing),
+                        cause => Awaited {
+                            cause,
+                            ..Awaited::revocations(full, *since, names.clone(), Evidence::Passing)
+                        },
                     }));
                 }
             }

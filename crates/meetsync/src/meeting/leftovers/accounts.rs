@@ -67,8 +67,8 @@ impl Accounts {
     }
 
     /// Returns the keys whose revocations are to be asked for.
-    pub fn hear(&mut self, host: &Host, account: RevokedIn) -> Result<Vec<ShortId>> {
-        let (keys, subtrees) = self.left_behind.hear(host, account)?;
+    pub fn hear(&mut self, host: &Host, peer: &Subtree, account: RevokedIn) -> Result<Vec<ShortId>> {
+        let (keys, subtrees) = self.left_behind.hear(host, peer, account)?;
         subtrees.iter().for_each(|subtree| self.marker_search.add(subtree));
         Ok(keys)
     }

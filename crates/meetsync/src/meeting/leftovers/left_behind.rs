@@ -120,6 +120,7 @@ impl LeftBehind {
     pub fn hear(
         &mut self,
         host: &Host,
+        peer: &Subtree,
         RevokedIn { named, unnamed }: RevokedIn,
     ) -> Result<(Vec<ShortId>, Vec<Subtree>)> {
         self.heard += 1;
@@ -136,6 +137,7 @@ impl LeftBehind {
         host.ledger.await_revocations(
             unnamed.into_iter().map(|subtree| (subtree, None)).chain(named),
             Evidence::Passing,
+            peer.last().copied(),
         );
 
         let (view, mut wanted) = (host.view()?, unplaced?);

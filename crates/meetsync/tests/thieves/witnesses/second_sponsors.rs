@@ -90,7 +90,6 @@ fn what_a_carrier_could_not_hand_over_gets_no_yes_through_a_deputy() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 11807.
 fn nor_once_the_leaver_is_revoked() {
     let scene = Scene::new();
     let (keys, groups) = scene.revoked(Role::Device, 600);
@@ -98,6 +97,55 @@ fn nor_once_the_leaver_is_revoked() {
     scene.hear([scene.net.revoke(&scene.net.root, &scene.net.coordinators[0])]);
     scene.hear_of(&keys, &scene.admin_again);
     keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
+}
+
+#[test]
+fn that_wait_takes_in_a_handover_which_comes_later_and_ends_after_a_period() {
+    let scene = Scene::new();
+    let (net, (keys, groups)) = (&scene.net, scene.revoked(Role::Device, 600));
+    scene.hear(groups.concat());
+    let leaver = [net.revoke(&net.root, &net.coordinators[0])];
+    scene.hear([&leaver[..], &[net.revoke(&net.root, &scene.deputy)]].concat());
+    let successor = net.admin(&net.root, "r0");
+    let admin = net.enroll_again(&successor, scene.admin(), Role::Admin);
+    let new = net.enroll(&admin, Role::Device);
+    let chain = [&successor, &admin, &new].map(Member::enrollment);
+    let copies = keys.iter().map(|key| net.enroll_again(&admin, key, Role::Device).enrollment());
+    scene.hear(chain.into_iter().chain(copies));
+    keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
+    assert!(says_yes(&scene.gate, &admin) && !says_yes(&scene.gate, &new));
+    net.clock.advance(settings().stale_after);
+    scene.hear([]);
+    assert!(says_yes(&scene.gate, &new));
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 12452.
+fn nor_if_the_carrier_is_retired_too() {
+    let scene = Scene::new();
+    let (net, (keys, groups)) = (&scene.net, scene.revoked(Role::Device, 600));
+    scene.hear(groups.concat());
+    give(&scene.gate, &[&net.coordinators[0], &net.teams[23][4]].map(|it| net.revoke(&net.root, it)));
+    let copies = keys.iter().map(|key| net.enroll_again(&scene.admin_again, key, Role::Device).enrollment());
+    let chain = [&scene.deputy, &scene.admin_again].map(Member::enrollment);
+    dock(&scene.gate, &device(net, &net.root, &Vec::from_iter(chain.into_iter().chain(copies))));
+    keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
+}
+
+#[test]
+fn a_stolen_leavers_false_account_ends_with_her() {
+    let scene = Scene::new();
+    let (net, thief) = (&scene.net, &scene.net.coordinators[0]);
+    let account = RevokedIn { named: List::default(), unnamed: List(vec![subtree_of(scene.admin())]) };
+    scene.hear([net.sign(scene.admin(), Body::Unknown { kind: 200, bytes: vec![0; 30_000] })]);
+    let mut call = Call::new(thief, Side::Listener, &scene.gate);
+    call.say([raw(&scene.admin().subkeys(4))]).listen().say([Message::RevokedIn(account)]);
+    drop(call);
+    let new = net.enroll(&scene.admin_again, Role::Device);
+    scene.hear([new.enrollment()]);
+    assert!(!says_yes(&scene.gate, &new));
+    scene.hear([net.revoke(&net.root, thief)]);
+    assert!(says_yes(&scene.gate, &new));
 }
 
 #[test]
