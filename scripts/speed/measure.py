@@ -20,6 +20,7 @@ import calls
 import costs
 import meetings
 import revocations
+import size
 from figures import BY_NAME, judged
 from stage import COMPARE, HOME, SMALL_WORLD, Rows, Stage, Subject, phone
 
@@ -43,6 +44,7 @@ ROUNDS: dict[str, dict[str, Group]] = {
         "questions": (2, costs.questions),
         "calls": (6, calls.calls),
         "small-calls": (6, calls.in_a_small_store),
+        "size": (6, size.everyday_work),
     },
     "crowds": {
         "crowd": (16, revocations.crowd),
