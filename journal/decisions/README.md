@@ -150,6 +150,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | entry | its subject |
 | --- | --- |
 | [measuring-on-the-link](measuring-on-the-link.md) | Measuring meetings on the standard link, between any two builds |
+| [limits-for-many-keys](limits-for-many-keys.md) | The limits and targets for 25 and 200 keys count the proof of liveness |
 | [around-crowds](around-crowds.md) | Revocations are ranked by how crowded their subtrees are, so a flood hides none |
 | [bursts](bursts.md) | Where a burst of revocations spends its time |
 | [long-first-flight](long-first-flight.md) | A longer first flight is faster, and is off because of what it tells an outsider |
@@ -158,6 +159,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [right-of-way](right-of-way.md) | Bulk work pauses for revocations, and why that is not enough |
 | [bad-day](bad-day.md) | A depot serves a crowd of callers in waves |
 | [ration](ration.md) | A ration for a signer's new facts lost, and is kept as a patch |
+| [lot](lot.md) | A lot for heavy teams lost as the ration did, and is kept as a patch |
 | [notices-on-the-link](notices-on-the-link.md) | A notice that overtakes its key's enrollment |
 | [preparing-a-fleet](preparing-a-fleet.md) | Preparing a fleet once, and its sixth check |
 | [path-of-a-revocation](path-of-a-revocation.md) | Where a carried revocation's time goes |
@@ -165,6 +167,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [filter-of-the-tally](filter-of-the-tally.md) | Beside a flood, the announcement has a filter of the latest honest revocations |
 | [repeated-lookups](repeated-lookups.md) | The lookups that a depot repeats |
 | [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and ten places in an announcement beside a flood |
+| [list-of-names](list-of-names.md) | A list of short names in the announcement lost, and is kept as a patch |
 
 ## The surge, the fleet, and the shape of the code
 
