@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::index::entry::successor;
-use crate::fact::subtree::{STEP_BYTES, Subtree, split_chain};
+use crate::fact::subtree::{STEP_BYTES, Subtree, keys_of, split_chain};
 use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
 
 pub type Address = Vec<u8>;
@@ -67,7 +67,12 @@ impl Tier {
     }
 
     pub fn span(self) -> Span {
-        self.subtree(&Subtree::default())
+        self.up_to(self)
+    }
+
+    /// This tier, the `last`, and those between.
+    fn up_to(self, last: Self) -> Span {
+        vec![self as u8]..vec![last as u8 + 1]
     }
 
     pub fn subtree(self, subtree: &Subtree) -> Span {
@@ -131,17 +136,17 @@ pub fn markers_of(subtree: &Subtree) -> Vec<Span> {
 
 /// Every item.
 pub fn everything() -> Span {
-    Tier::RevokedMembers.span().start..Tier::Rest.span().end
+    Tier::RevokedMembers.up_to(Tier::Rest)
 }
 
 /// The enrollments of admins and devices, and their markers. Every device keeps those.
 pub(crate) fn members() -> Span {
-    Tier::RevokedMembers.span().start..Tier::Members.span().end
+    Tier::RevokedMembers.up_to(Tier::Members)
 }
 
 /// All other items.
 pub(crate) fn beyond_members() -> Span {
-    Tier::RevokedSubkeys.span().start..Tier::Rest.span().end
+    Tier::RevokedSubkeys.up_to(Tier::Rest)
 }
 
 /// The rosters of `team` that the last key of `signer` signed, from version `lowest` up.
@@ -198,9 +203,15 @@ pub(super) fn trimmed(span: &Span) -> Span {
     trim(&span.start)..trim(&span.end)
 }
 
+/// What follows the tier and the chain.
+fn after_chain(address: &[u8]) -> Option<&[u8]> {
+    let rest = address.get(1..)?;
+    Some(&rest[keys_of(rest).count() * STEP_BYTES..])
+}
+
 /// The length of any address that begins with `bytes`, if they are long enough to tell.
 fn address_len(bytes: &[u8]) -> Option<usize> {
-    let [0, class, fields @ ..] = split_chain(bytes.get(1..)?).1 else { return None };
+    let [0, class, fields @ ..] = after_chain(bytes)? else { return None };
     let sorted_by = match *class {
         class if class == Class::Other as u8 => 0,
         class if class == Class::Roster as u8 => {
@@ -213,7 +224,7 @@ fn address_len(bytes: &[u8]) -> Option<usize> {
 
 /// For the address of an enrollment, its role and the first bytes of its key.
 pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
-    let [0, class, key @ ..] = split_chain(address.get(1..)?).1 else { return None };
+    let [0, class, key @ ..] = after_chain(address)? else { return None };
     let role = [Role::Admin, Role::Device, Role::Subkey]
         .into_iter()
         .find(|role| Class::from(*role) as u8 == *class)?;
@@ -244,9 +255,9 @@ pub fn chain_at(address: &[u8]) -> Subtree {
 
 /// The narrowest subtree that holds all of `span`.
 pub fn subtree_around(span: &Span) -> Subtree {
-    let (tier, chain) = (Tier::of(&span.start), chain_at(&span.start));
-    let mut subtrees = (1..=chain.len()).rev().map(|depth| chain.up_to(depth));
-    subtrees.find(|subtree| span.end <= tier.subtree(subtree).end).unwrap_or_default()
+    let (tier, path) = (Tier::of(&span.start) as u8, span.start.get(1..).unwrap_or_default());
+    let holds = |depth: &usize| span.end <= successor(&[&[tier], &path[..depth * STEP_BYTES]].concat());
+    keys_of(path).take((1..=keys_of(path).count()).rfind(holds).unwrap_or(0)).collect()
 }
 
 /// Whether all of `span` lies among the items that one key signed itself.

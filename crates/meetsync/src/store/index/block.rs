@@ -6,6 +6,7 @@
 //! overhead. It copies the bytes that it leaves out from the last entry in the long form, so a search can
 //! skip entries without reassembling them.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use super::key::Bytes;
@@ -105,8 +106,8 @@ pub fn shared_len(a: &[u8], b: &[u8]) -> usize {
     whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
 }
 
-pub struct BlockReader {
-    block: Block,
+pub struct BlockReader<B = Block> {
+    block: B,
     /// Where the current entry ends, with its value.
     offset: usize,
     key: Bytes,
@@ -114,9 +115,9 @@ pub struct BlockReader {
     pattern: Pattern,
 }
 
-impl BlockReader {
+impl<B: Deref<Target = [u8]>> BlockReader<B> {
     /// The reader starts before the first entry.
-    pub fn new(block: Block) -> Self {
+    pub fn new(block: B) -> Self {
         Self { block, offset: 0, key: Bytes::new(), value_len: 0, pattern: Pattern::default() }
     }
 

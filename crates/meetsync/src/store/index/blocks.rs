@@ -194,12 +194,19 @@ impl BlockSource {
     }
 
     pub fn read(&self, place: BlockHandle) -> Result<Block> {
-        /// Nearly every block fits.
-        const ON_STACK: usize = 2304;
-        let len = place.len.min(BlockHandle::MAX_LEN) as usize + CHECKSUM_BYTES;
-        match [0; ON_STACK].get_mut(..len) {
-            Some(buffer) => self.checked(place, self.read_into(place.offset, buffer)?),
-            None => self.checked(place, &self.read_bytes(place.offset, len)?),
+        self.lend(place, |block| Ok(block.into()))
+    }
+
+    /// Reads a block for one use, which for a leaf needs no allocation.
+    pub fn lend<T>(&self, place: BlockHandle, use_it: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+        /// Room for a usual leaf, and for one of items.
+        const SMALL: usize = 1280;
+        const LARGE: usize = 4608;
+        let read = |buffer: &mut [u8]| use_it(self.checked(place, self.read_into(place.offset, buffer)?)?);
+        match place.len.min(BlockHandle::MAX_LEN) as usize + CHECKSUM_BYTES {
+            len @ ..=SMALL => read(&mut [0; SMALL][..len]),
+            len @ ..=LARGE => read(&mut [0; LARGE][..len]),
+            len => read(&mut vec![0; len]),
         }
     }
 
@@ -250,6 +257,7 @@ impl BlockSource {
             (*start, *bytes) = (place.offset, self.read_bytes(place.offset, STRETCH_BYTES)?);
         }
         self.checked(place, bytes[(place.offset - *start) as usize..].get(..len).unwrap_or_default())
+            .map(Block::from)
     }
 
     fn read_bytes(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
@@ -273,9 +281,9 @@ impl BlockSource {
         Ok(&buffer[..read])
     }
 
-    fn checked(&self, place: BlockHandle, checksummed: &[u8]) -> Result<Block> {
+    fn checked<'a>(&self, place: BlockHandle, checksummed: &'a [u8]) -> Result<&'a [u8]> {
         let block = files::strip_checksum(self.salt ^ place.offset, checksummed)
             .filter(|block| block.len() == place.len as usize);
-        block.map(Block::from).ok_or_else(|| damaged("an index block fails its checksum"))
+        block.ok_or_else(|| damaged("an index block fails its checksum"))
     }
 }

@@ -90,8 +90,8 @@ impl Index {
                 return Ok(Some(found));
             }
         }
-        for cursor in self.seek_each(prefix, prefix) {
-            let mut cursor = cursor?;
+        for found in self.seek_each(prefix, prefix, 0) {
+            let (_, mut cursor) = found?;
             while let Some(entry) = cursor.key().filter(|entry| entry.starts_with(prefix)) {
                 if let Some(found) = confirm(entry::split(entry).1)? {
                     return Ok(Some(found));
@@ -102,15 +102,47 @@ impl Index {
         Ok(None)
     }
 
-    /// The entries from `start` on, of each table that may have some that begin with `prefix`, oldest first.
-    fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Entries<'a>>> {
+    /// Whether any entry begins with `prefix`, given that each such entry came after one that begins with `cause`. So the
+    /// tables before the first with a `cause` are not searched.
+    pub fn has_after<A, B>(&self, prefix: &IndexKey<A>, cause: &IndexKey<B>) -> Result<bool> {
+        work::note_read()?;
+        if self.has_in_memory(prefix) {
+            return Ok(true);
+        }
+        let Some(first) = self.first_with(cause, 0)? else { return Ok(false) };
+        Ok(self.first_with(prefix, first)?.is_some())
+    }
+
+    /// The place of the first table that has an entry which begins with `prefix`, of those `from` that place on.
+    fn first_with(&self, prefix: &[u8], from: usize) -> Result<Option<usize>> {
+        for found in self.seek_each(prefix, prefix, from) {
+            let (place, entries) = found?;
+            if entries.key().is_some_and(|entry| entry.starts_with(prefix)) {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The entries from `start` on, of each table that may have some that begin with `prefix`, oldest first and
+    /// with the table's place. The tables before the place `from` are left out.
+    fn seek_each<'a>(
+        &'a self,
+        prefix: &[u8],
+        start: &[u8],
+        from: usize,
+    ) -> impl Iterator<Item = Result<(usize, Entries<'a>)>> {
         let hash = Hash::of(prefix);
         let may_have = self.probed.as_ref().map(|probed| probed.may_have(prefix));
+        let tables = self.runs().enumerate().skip(from);
         let tables =
-            self.runs().filter(move |(_, run)| may_have.as_ref().is_none_or(|may_have| may_have(run)));
-        tables.filter_map(move |(table, _)| match hash {
-            Some(hash) => table.look_up(hash, start).transpose(),
-            None => table.seek(start).transpose().map(|cursor| cursor.map(Entries::Many)),
+            tables.filter(move |(_, (_, run))| may_have.as_ref().is_none_or(|may_have| may_have(run)));
+        tables.filter_map(move |(place, (table, _))| {
+            let entries = match hash {
+                Some(hash) => table.look_up(hash, start),
+                None => table.seek(start).map(|cursor| cursor.map(Entries::Many)),
+            };
+            entries.map(|entries| Some((place, entries?))).transpose()
         })
     }
 

@@ -82,7 +82,7 @@ pub fn block_for(fences: &[u8], [_, hash @ ..]: HashPrefix) -> Result<Result<Blo
 }
 
 /// Searches the only leaf that can have entries with this hash.
-pub fn find_in_leaf(leaf: Block, prefix: HashPrefix) -> Result<Found> {
+pub fn find_in_leaf(leaf: &[u8], prefix: HashPrefix) -> Result<Found> {
     let mut leaf = BlockReader::new(leaf);
     if !(leaf.advance_to(&prefix)? && leaf.key().starts_with(&prefix)) {
         return Ok(Found::Nothing);

@@ -40,8 +40,8 @@ impl<'a> Scan<'a> {
         work::note_read()?;
         let mut scan = Self { index, prefix: prefix.into(), sources: Vec::new() };
         scan.keep(ScanSource::memtable(index, prefix, start));
-        for cursor in index.seek_each(prefix, start) {
-            scan.keep(ScanSource::SortedTable(cursor?));
+        for found in index.seek_each(prefix, start, 0) {
+            scan.keep(ScanSource::SortedTable(found?.1));
         }
         Ok(scan)
     }

@@ -69,7 +69,7 @@ proptest! {
     fn a_block_stops_where_a_map_would(map in map(60), targets in targets()) {
         let mut writer = BlockWriter::default();
         map.iter().for_each(|(key, value)| writer.push(key, value));
-        let mut reader = BlockReader::new(writer.bytes.into());
+        let mut reader = BlockReader::new(writer.bytes);
         for (target, expected) in targets.iter().zip(stops(&map, &targets)) {
             let found = reader.advance_to(target).unwrap();
             prop_assert_eq!(found.then(|| (reader.key(), reader.value())), expected);
@@ -78,7 +78,7 @@ proptest! {
 
     #[test]
     fn no_bytes_make_a_block_panic(bytes in vec(prop_oneof![0..4u8, any::<u8>()], 0..100), targets in targets()) {
-        let mut reader = BlockReader::new(bytes.into());
+        let mut reader = BlockReader::new(bytes);
         for target in &targets {
             if reader.advance_to(target).is_ok_and(|found| found) {
                 let _ = (reader.key(), reader.value());
@@ -212,5 +212,27 @@ fn a_cached_sum_is_the_sum_of_its_range() {
         for cells in [0, 40, 64, 65, 1000, 600, 2048] {
             compare(both, &span, Sketch::empty(cells));
         }
+    }
+}
+
+/// Three tables and the memtable, with the cause in each place and the effect in each place from there on.
+#[test]
+fn a_search_after_a_cause_skips_only_the_tables_before_it() {
+    let [cause, effect, other] = [b"cause", b"after", b"other"].map(|key| any_key(key));
+    for (cause_in, effect_in) in (0..4).cartesian_product(0..5) {
+        let (disk, context, mut index) =
+            (MemoryDisk::default(), ReadContext::new(Arc::default()), Index::default());
+        for place in 0..4 {
+            for (key, its_place) in [(&other, place), (&cause, cause_in), (&effect, effect_in)] {
+                if its_place == place {
+                    index.insert(key.clone(), place);
+                }
+            }
+            if place < 3 {
+                let table = index.unflushed().write_table(&disk, place, context.clone(), &Default::default());
+                index.flush(table.unwrap(), &index.clone());
+            }
+        }
+        assert_eq!(index.has_after(&effect, &cause).unwrap(), (cause_in..4).contains(&effect_in));
     }
 }

@@ -95,17 +95,14 @@ impl Tree {
     /// The block that the current entry of `branch` points to.
     fn below(&self, source: &BlockSource, branch: &BlockReader, is_leaf: bool) -> Result<BlockReader> {
         let place = BlockHandle::from_bytes(branch.value())?;
-        if is_leaf { self.leaf(source, place) } else { source.read_and_keep(place) }.map(BlockReader::new)
-    }
-
-    fn leaf(&self, source: &BlockSource, place: BlockHandle) -> Result<Block> {
-        if self.is_hot { source.read_and_keep(place) } else { source.read_leaf(place) }
+        if is_leaf && !self.is_hot { source.read_leaf(place) } else { source.read_and_keep(place) }
+            .map(BlockReader::new)
     }
 
     /// A [point lookup](point), in a tree whose keys all begin with the same byte and then a hash.
     pub fn find(&self, source: &BlockSource, prefix: HashPrefix) -> Result<Found> {
         if self.root.height == 0 {
-            return point::find_in_leaf(self.top(source)?, prefix);
+            return point::find_in_leaf(&self.top(source)?, prefix);
         }
         let top = kept_in(&self.top_fences, || point::fences_of(self.top(source)?))?;
         let mut below = point::block_for(top, prefix)?;
@@ -113,7 +110,11 @@ impl Tree {
             let Ok(branch) = below else { break };
             below = point::block_for(&source.fences(branch)?, prefix)?;
         }
-        below.map_or_else(Ok, |leaf| point::find_in_leaf(self.leaf(source, leaf)?, prefix))
+        match below {
+            Ok(leaf) if self.is_hot => point::find_in_leaf(&source.read_and_keep(leaf)?, prefix),
+            Ok(leaf) => source.lend(leaf, |leaf| point::find_in_leaf(leaf, prefix)),
+            Err(found) => Ok(found),
+        }
     }
 
     /// The greatest key that is below `target`, in a tree whose entries all have values.

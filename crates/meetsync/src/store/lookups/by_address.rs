@@ -124,12 +124,17 @@ impl View {
 
     /// Whether any key of a subtree has signed a fact that is held, cut off or not.
     pub fn has_ever_had_items(&self, subtree: &Subtree) -> Result<bool> {
-        for tier in [Tier::Members, Tier::Rest] {
-            if self.index.scan(&schema::items().with(&tier.subtree(subtree).start))?.entry().is_some() {
-                return Ok(true);
-            }
+        Ok(self.has_ever_had(Tier::Members, subtree)? || self.has_ever_had(Tier::Rest, subtree)?)
+    }
+
+    /// Whether one tier of a subtree has any entry. None is older than the first enrollment of the subtree's key, so a new
+    /// key costs no search of the large tables.
+    pub(in crate::store) fn has_ever_had(&self, tier: Tier, subtree: &Subtree) -> Result<bool> {
+        let items = schema::items().with(&tier.subtree(subtree).start);
+        match &subtree[..] {
+            [_, .., key] => self.index.has_after(&items, &schema::enrollments().with(key)),
+            _ => Ok(self.index.scan(&items)?.entry().is_some()),
         }
-        Ok(false)
     }
 
     /// The facts of `span` that probably arrived last, newest first. It may miss some, and include some that
