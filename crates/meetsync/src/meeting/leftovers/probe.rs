@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use crate::Caps;
-use crate::fact::{Key, Role};
+use crate::fact::{Enrollment, Key, Role};
 use crate::meeting::Host;
 use crate::meeting::codec::ShortId;
 use crate::meeting::limits::PROBES_PER_SPONSOR;
@@ -110,7 +110,7 @@ impl Probes {
             }
             let is_first_step = walk.keys_seen == 0;
             let (before, sponsor) = (keys.len(), walk.sponsors.front().cloned().unwrap_or_default());
-            let mut seen = walk.step(view, self.seed, &mut keys)?;
+            let mut seen = walk.step(view, self.seed, self.asked.contains(&sponsor), &mut keys)?;
             // Walks overlap. Going through a thief's crowd in each would take the time and the keys of all that lie beyond.
             if seen > 0 && !self.asked.insert(sponsor) {
                 keys.truncate(before);
@@ -134,8 +134,9 @@ impl Probes {
 }
 
 impl Walk {
-    /// Goes through the keys of one sponsor, and returns how many they were.
-    fn step(&mut self, view: &View, seed: u64, keys: &mut Vec<ShortId>) -> Result<usize> {
+    /// Goes through the keys of one sponsor, and returns how many they were. If they `were_asked` about, it only looks
+    /// for the sponsors among them.
+    fn step(&mut self, view: &View, seed: u64, were_asked: bool, keys: &mut Vec<ShortId>) -> Result<usize> {
         let sponsor = self.sponsors.pop_front().expect("a finished walk is not queued again");
         let Some(sponsors_key) = sponsor.last() else {
             for root in view.roots() {
@@ -147,7 +148,9 @@ impl Walk {
             return Ok(view.roots().len());
         };
         let most = view.caps().probes_per_sponsor;
-        let mut records: Vec<Record> = view.enrollments_by(sponsors_key)?.take(most).try_collect()?;
+        let is_of_use = |record: &Result<Record>| !were_asked || record.as_ref().is_ok_and(is_of_member);
+        let records = view.enrollments_by_in_passing(sponsors_key)?.take_while_inclusive(is_of_use);
+        let mut records: Vec<Record> = records.take(most).try_collect()?;
         // Also probe some of the newer keys, from a random start that favours the older, so that each is
         // probed in some meeting.
         if let Some(last) = records.get(most - 1).filter(|last| is_of_member(last)) {
@@ -156,10 +159,11 @@ impl Walk {
             records.extend(younger.take(most / 2).collect::<Result<Vec<_>>>()?);
         }
         let seen = records.len();
-        for record in records {
-            let Some(link) = view.link_from(record)?.filter(|link| link.chain == sponsor) else { continue };
-            let (key, role) = (link.enrollment().key, link.enrollment().role);
-            if !view.is_revoked(&key)? {
+        for Record { fact, .. } in records {
+            if let Some(&Enrollment { key, role, .. }) = fact.as_enrollment()
+                && view.chain_of(&fact)? == sponsor
+                && !view.is_revoked(&key)?
+            {
                 keys.push(std::array::from_fn(|i| key.0[i]));
                 if role != Role::Subkey {
                     self.sponsors.push_back(sponsor.child(key));

@@ -3,16 +3,19 @@
 //! Each **source** has a budget of its own, so an endless supply of one kind takes no names from another. The store's lists
 //! are shared down the tree. Behind them, walks go back through all revocations in order of arrival, with no limit.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::ops::Range;
+
+use itertools::Itertools;
 
 use super::shown::Shown;
 use super::{RecentSet, prefix};
 use crate::fact::Key;
 use crate::meeting::codec::ShortId;
 use crate::meeting::progress::MeetingProgress;
-use crate::store::address::Tier;
-use crate::store::{NewsKind, Position, Result, View};
+use crate::store::address::{self, Tier};
+use crate::store::{NewsKind, Position, Result, Subtree, View};
 
 /// A peer looks up this many names of one message.
 pub const NAMES_AT_ONCE: usize = 96;
@@ -182,6 +185,13 @@ impl Naming {
     }
 }
 
+/// Subtrees that together hold all of `tier` that is neither agreed nor left out.
+fn open_subtrees(progress: &MeetingProgress, tier: Tier) -> Vec<Subtree> {
+    let (open, tier) = (progress.open_spans(), tier.span());
+    let parts = open.iter().filter_map(|span| address::overlap(span, &tier));
+    parts.map(|part| address::subtree_around(&part)).dedup().collect()
+}
+
 fn extend_walk(parts: &mut Vec<Range<Position>>, part: Range<Position>) {
     parts.push(part);
     if parts.len() > PARTS_OF_WALK {
@@ -238,10 +248,17 @@ impl Source {
             Of::Listed(NewsKind::RevokedSubkey) | Of::Revocations(_) if is_agreed(Tier::RevokedSubkeys) => {
                 Vec::new()
             }
-            Of::Listed(kind) => view.latest_items(*kind, |item| {
-                let is_own = if is_fresh { !shown.parts.contains(&item.at) } else { item.at < began_at };
-                is_own && !named.contains(&item.name)
-            }),
+            Of::Listed(kind) => {
+                // Beside a flood all else is soon agreed, and the whole list would be looked up in vain.
+                let tier = if *kind == NewsKind::Enrollment { Tier::Members } else { Tier::Rest };
+                let open = LazyCell::new(|| open_subtrees(progress, tier));
+                view.latest_items(*kind, |item| {
+                    let is_own = if is_fresh { !shown.parts.contains(&item.at) } else { item.at < began_at };
+                    is_own
+                        && !named.contains(&item.name)
+                        && (is_fresh || !names_facts || open.iter().any(|subtree| item.may_lie_in(subtree)))
+                })
+            }
             Of::Revocations(parts) => {
                 let Some(part) = parts.pop() else { return Ok(names) };
                 let mut found = view.revoked_keys(part.clone(), steps + 1)?;

@@ -155,6 +155,15 @@ impl View {
         self.listed(schema::children().with(sponsor))
     }
 
+    /// The same, of a committed view, for a walk that would push all else out of the cache.
+    pub(crate) fn enrollments_by_in_passing(
+        &self,
+        sponsor: &Key,
+    ) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        let mut scan = self.index.scan(&schema::children().with(sponsor))?;
+        Ok(std::iter::from_fn(move || scan.next_position().transpose()).map(|at| self.read_in_passing(at?)))
+    }
+
     /// The enrollments of admins and devices that `sponsor` signed, from position `since` on.
     pub fn members_enrolled_by(
         &self,

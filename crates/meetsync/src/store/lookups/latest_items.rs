@@ -62,6 +62,11 @@ impl LatestItem {
         let path = std::array::from_fn(|level| chain.get(level).map_or([0; 4], |key| key.0.as_chunks().0[0]));
         Self { name: name.as_chunks().0[0], at, date: fact.date(), path, roster: None }
     }
+
+    /// False if its chain is certainly outside `subtree`.
+    pub fn may_lie_in(&self, subtree: &[Key]) -> bool {
+        subtree.iter().zip(&self.path).all(|(key, step)| key.0.starts_with(step))
+    }
 }
 
 impl LatestItems {
