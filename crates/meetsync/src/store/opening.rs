@@ -4,12 +4,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::{HEAD, Head};
 use super::health::Health;
 use super::index::{SUMMARY_FILES, TABLE_FILES};
-use super::log::{Log, Position, Record, SEGMENTS};
+use super::log::{Log, Position, Record, Records, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
 use super::recovery::bad_sectors::BadSectors;
 use super::recovery::damage_note;
@@ -18,7 +20,7 @@ use super::upgrade::EarlierFormat;
 use super::view::View;
 use super::{ManifestCache, SecondHead, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
-use crate::platform::{Disk, Rank, RankedMutex};
+use crate::platform::{Disk, Rank, RankedMutex, map_pipelined};
 
 /// Why a store halts if its disk takes no write after a kill. Its files are sound, so the repair only starts it again.
 pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durable";
@@ -220,7 +222,9 @@ pub(super) fn load(
             .overwrite_tail(&unacknowledged)?
             .map_err(|error| damaged(format!("{NOT_REWRITTEN}: {error}")))?;
     }
-    for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {
+    let first = read_ahead(&view, manifest.indexed..appender.end(), options.verify_threads)?;
+    let rest = view.log.records(first.last().map_or(manifest.indexed, Record::end), appender.end());
+    for record in first.into_iter().map(Ok).chain(rest.verified(options.verify_threads)) {
         view.index_record(&record?)?;
     }
     // A disk that takes no write must not keep the device from handing on its revocations, and the next append discards
@@ -230,6 +234,30 @@ pub(super) fn load(
     disk.sync_names()?;
     manifest.remove_other_tables(disk, packing)?;
     Ok((view, appender))
+}
+
+/// The first records of the unflushed tail, or none if that is short. Unpacking and indexing a record reads a few
+/// scattered pages, and from a cold disk each read would wait for the one before. So several threads make most of them.
+fn read_ahead(view: &View, unflushed: Range<Position>, threads: usize) -> Result<Vec<Record>> {
+    /// Some 40 facts.
+    const STRETCH_BYTES: u64 = 8 << 10;
+    /// Enough for the usual facts that a store leaves unflushed while its disk has room.
+    const MOST_STRETCHES: usize = 32;
+    /// More would cost a warm start more than they save a cold one.
+    const MOST_THREADS: usize = 4;
+    if threads <= 1 || unflushed.end.saturating_sub(unflushed.start) < 4 * STRETCH_BYTES {
+        return Ok(Vec::new());
+    }
+    let read = |stretch: Result<Records>| -> Result<Vec<Record>> {
+        let records: Vec<_> = stretch?.verified(1).try_collect()?;
+        for via in records.iter().filter_map(|record| record.fact.via()).filter(|via| *via != view.network) {
+            view.link(&via)?;
+        }
+        Ok(records)
+    };
+    let stretches = view.log.records(unflushed.start, unflushed.end).in_stretches(STRETCH_BYTES);
+    let read = map_pipelined(threads.min(MOST_THREADS), stretches.take(MOST_STRETCHES), read);
+    read.into_iter().flatten_ok().collect()
 }
 
 /// Fails with damage if the bytes behind the last whole commit may be more than a torn write.

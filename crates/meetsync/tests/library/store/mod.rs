@@ -21,6 +21,7 @@ mod second_copy;
 mod shared_second_copy;
 mod snapshots;
 mod sums;
+mod unflushed;
 
 use meetsync::fact::{Fact, Role};
 use meetsync_testkit::{Member, roots};
