@@ -36,7 +36,10 @@ pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
     match args.what {
         Listed::Devices => {
             let list = client.devices(&query)?;
-            let table = devices(&list.shown, &teams_of(&mut client, &list.shown)?, digits);
+            // Only the table has the teams, and finding them reads every roster.
+            let needs_teams = !context.output.json && !list.shown.devices.is_empty();
+            let teams = if needs_teams { teams_of(&mut client, &list.shown)? } else { HashMap::new() };
+            let table = devices(&list.shown, &teams, digits);
             show(context, args, &list, &table, list.shown.complete, &list.shown.next)
         }
         Listed::Teams => {
