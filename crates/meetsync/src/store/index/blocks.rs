@@ -228,12 +228,13 @@ impl BlockSource {
     /// This file's only entry with that hash, if it is cached.
     pub fn sole_entry(&self, prefix: HashPrefix) -> Option<SoleEntry> {
         let Reading::AtRandom(id) = self.reading else { return None };
-        self.context.sole_entries.get(&(id, prefix))
+        self.context.sole_entries.try_get(&(id, prefix)).ok()?
     }
 
     pub fn keep_sole_entry(&self, prefix: HashPrefix, entry: &SoleEntry) {
         if let Reading::AtRandom(id) = self.reading {
-            self.context.sole_entries.insert((id, prefix), entry.clone());
+            // Waiting for another thread would cost more than reading the leaf again.
+            _ = self.context.sole_entries.try_insert((id, prefix), entry.clone());
         }
     }
 
