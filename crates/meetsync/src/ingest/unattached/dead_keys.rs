@@ -4,18 +4,21 @@
 //! name, the device asks it about these keys instead.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::MOST_READ;
-use super::fallen_walks::{InTurns, OldestFirst, Walk};
+use super::fallen_walks::{InTurns, OldestFirst, Walk, keys_below};
 use crate::fact::Key;
 use crate::store::{Record, Result, Subtree, View};
 use crate::trust::LogPoint;
 
 /// Enough for the inquiries to at least 16 peers, in 32 KB.
 const REMEMBERED: usize = 1024;
+/// This many keys may be put at the front of a list before it is made anew. That is a quarter of one inquiry.
+const MOST_MOVED: usize = 256;
 
 /// The dead keys, each by its first bytes.
 pub(crate) struct DeadKeys {
@@ -28,23 +31,58 @@ pub(crate) struct DeadKeys {
     pub revoked: Option<Vec<[u8; 8]>>,
     /// How many enrollments the list took to make.
     read: usize,
+    /// How many keys have been put at the front since then.
+    moved: usize,
 }
 
 impl DeadKeys {
-    /// Whether the list is still right, since nothing that has come after it was made can have changed it. Listing the
-    /// keys takes seconds after a thief's flood, and every meeting would otherwise spend that time. This returns false
-    /// where reading the new facts is no quicker than listing again.
-    pub(super) fn still_hold(&self, as_of: LogPoint, view: &View) -> Result<bool> {
+    /// The list for `view`, from this one and the facts that have come after it. Listing the keys takes seconds after a
+    /// thief's flood or years of turnover, and every meeting would otherwise spend that time. This returns `None` where
+    /// it is no quicker than listing again, or could change which keys are the `first` so many.
+    pub(super) fn updated(
+        self: Arc<Self>,
+        as_of: LogPoint,
+        view: &View,
+        first: usize,
+    ) -> Result<Option<Arc<Self>>> {
         if as_of.generation != view.generation() {
-            return Ok(false);
+            return Ok(None);
         }
-        let most = MOST_READ + self.read;
+        let mut changed = BTreeSet::new();
         for (read, record) in view.records_from(as_of.end).enumerate() {
-            if read == most || may_change_them(view, &record?)? {
-                return Ok(false);
+            let record = record?;
+            if read == MOST_READ + self.read {
+                return Ok(None);
+            }
+            if may_change_them(view, &record)? {
+                changed.extend(record.fact.subject());
+                let below = record.fact.revoked_key().map(|key| keys_below(view, key, MOST_MOVED + 1));
+                let below = below.transpose()?.unwrap_or_default();
+                let are_many = below.len() > MOST_MOVED;
+                changed.extend(below);
+                if are_many || self.has_more || changed.len() > MOST_READ {
+                    return Ok(None);
+                }
             }
         }
-        Ok(true)
+        if changed.is_empty() {
+            return Ok(Some(self));
+        }
+        let (mut unrevoked, mut revoked) = (Vec::new(), Vec::new());
+        for key in &changed {
+            if view.first_enrollment(key)?.is_some() && !view.is_enrolled(key)? {
+                if view.is_revoked(key)? { &mut revoked } else { &mut unrevoked }.push(start(*key));
+            }
+        }
+        let (moved, changed) =
+            (self.moved + unrevoked.len(), BTreeSet::from_iter(changed.into_iter().map(start)));
+        unrevoked.extend(self.unrevoked.iter().filter(|key| !changed.contains(*key)));
+        let revoked = self.revoked.as_ref().map(|before| {
+            before.iter().copied().filter(|key| !changed.contains(key)).chain(revoked).sorted().collect_vec()
+        });
+        let revoked = revoked.filter(|all| all.len() <= MOST_READ);
+        let fits = moved <= MOST_MOVED && unrevoked.len() < first;
+        Ok(fits.then(|| Arc::new(Self { unrevoked, revoked, moved, ..*self })))
     }
 }
 
@@ -107,6 +145,7 @@ pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKey
         unrevoked: oldest.into_iter().interleave(shared).unique().take(most).collect(),
         revoked: (revoked.len() <= MOST_READ).then(|| revoked.into_iter().collect()),
         read,
+        moved: 0,
     })
 }
 

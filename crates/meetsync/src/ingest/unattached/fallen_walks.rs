@@ -90,6 +90,12 @@ impl Walk for OldestFirst<'_> {
     }
 }
 
+/// The keys of the first `most` enrollments that `key` has signed, or the keys that it has enrolled, and so on.
+pub(super) fn keys_below(view: &View, key: Key, most: usize) -> Result<Vec<Key>> {
+    let mut walk = OldestFirst::new(view, &[Subtree::from_iter([key])])?;
+    std::iter::from_fn(|| walk.next(&mut |_| Ok(true)).transpose()).take(most).collect()
+}
+
 /// Shared down the tree: each sponsor gives the keys that it has enrolled, and then their subtrees take turns.
 pub(super) struct InTurns<'a> {
     view: &'a View,

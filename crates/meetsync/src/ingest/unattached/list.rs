@@ -221,9 +221,10 @@ impl Unattached {
 
     fn take_in(&mut self, pass: Pass) {
         if pass.has_seen_fall || !pass.changes.is_empty() {
-            (self.offer, self.digest, self.edition) = (None, None, self.edition + 1);
+            (self.offer, self.edition) = (None, self.edition + 1);
         }
         if !pass.changes.is_empty() {
+            self.digest = None;
             Arc::make_mut(&mut self.by_key).apply(pass.changes);
         }
         self.taken_since.retain(|(after, ..)| *after >= pass.view.end());

@@ -13,6 +13,7 @@ mod dead_keys;
 mod drawn_markers;
 mod fallen_room;
 mod fallen_walks;
+mod groups;
 mod list;
 mod offer;
 mod pages;
@@ -91,10 +92,10 @@ impl Ledger {
             .clone()
             .filter(|(_, dead)| !dead.has_more || dead.unrevoked.len() >= least);
         let view = self.store().view()?;
-        let dead = match kept {
-            // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
-            Some((as_of, dead)) if dead.still_hold(as_of, &view).unwrap_or(false) => dead,
-            _ => dead_keys::list(&view, least, pause)?.into(),
+        // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
+        let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view, least).ok().flatten()) {
+            Some(dead) => dead,
+            None => dead_keys::list(&view, least, pause)?.into(),
         };
         *self.unattached.dead.lock() = Some((LogPoint::of(&view), dead.clone()));
         Ok(dead)
@@ -266,6 +267,15 @@ pub(crate) fn is_unattached_to_offer(view: &View, key: &Key) -> Result<bool> {
 
 fn digest_of<'a>(in_order: impl Iterator<Item = &'a Key>) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
-    in_order.for_each(|key| _ = hasher.update(&key.0));
+    // The hash works on several KiB side by side, if it is given them at once.
+    let mut some = Vec::new();
+    for key in in_order {
+        some.push(key.0);
+        if some.len() == 512 {
+            hasher.update(some.as_flattened());
+            some.clear();
+        }
+    }
+    hasher.update(some.as_flattened());
     hasher.finalize().into()
 }

@@ -8,18 +8,18 @@
 //! If there are too many for the list, the store also names the latest.
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
+use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
 
-use super::UnattachedRevocation;
+use super::groups::{Group, Groups, Placed, SignerChains, share_out};
 use super::list::Known;
 use super::pages::{self, MAX_UNATTACHED_PAGES, NAMES_IN_PAGE, Page};
 use super::revoked_subkeys::{DRAWN_ANEW, NO_SIGNER};
 use super::table::UnattachedTable;
 use crate::fact::{Date, Key};
-use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
+use crate::store::{Result, View, in_fair_order_by_key};
 
 /// This many keys of a long offer are named at once, so that no flood makes a lone revocation wait for the pages.
 pub(super) const NAMED_FIRST: usize = 32;
@@ -36,8 +36,8 @@ pub(crate) struct UnattachedOffer {
     pub further: Vec<Vec<Page>>,
     /// Those of the `chosen` pages of which neither the keys nor the signers were known.
     pub of_strangers: Vec<Page>,
-    /// The keys of all unattached revocations, and whether each is named above.
-    pub keys: BTreeSet<[u8; 8]>,
+    /// The keys of all unattached revocations in ascending order, and whether each is named above.
+    pub keys: Vec<[u8; 8]>,
     pub is_whole: bool,
     unnamed: Vec<[u8; 8]>,
     /// A digest of all the revocations in the groups of which not all are chosen. A peer hears of every other
@@ -66,14 +66,6 @@ pub(crate) struct Offered {
     pub signer: [u8; 8],
 }
 
-#[derive(Clone)]
-struct Placed<'a> {
-    key: &'a Key,
-    unattached_revocation: &'a UnattachedRevocation,
-    /// The keys above it in the tree, as far as those are known.
-    above: Subtree,
-}
-
 impl Placed<'_> {
     fn name(&self) -> Offered {
         let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
@@ -86,35 +78,20 @@ impl Placed<'_> {
 }
 
 pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<UnattachedOffer> {
-    let (mut groups, mut group_of, mut signers) =
-        (BTreeMap::<_, Vec<_>>::new(), HashMap::new(), HashMap::new());
-    for (key, unattached_revocation) in super::room::offered(view, unattached)? {
-        let above = match &unattached_revocation.known {
-            Known::Enrollment(enrolled) => enrolled.sponsor.clone(),
-            Known::Signer(signer, ..) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
-                Entry::Occupied(known) => Subtree::clone(known.get()),
-                Entry::Vacant(new) => new.insert(view.first_subtree(signer)?.unwrap_or_default()).clone(),
-            },
-        };
-        if !group_of.contains_key(&above) {
-            let depth = view.first_revoked(&above)?.map_or(above.len(), |cut| cut + 1);
-            group_of.insert(above.clone(), above.up_to(depth));
-        }
-        groups.entry(group_of[&above].clone()).or_default().push(Placed {
-            key,
-            unattached_revocation,
-            above,
-        });
-    }
-    let most = |group: &Subtree| {
+    let signers = SignerChains::of(view, unattached)?;
+    let Groups { all: groups, by_key } = Groups::of(view, unattached, &signers)?;
+    let most = |group: &[Key]| {
         if group.is_empty() { view.caps().unattached_of_strangers } else { view.caps().unattached_per_group }
     };
-    let chosen = groups.iter().flat_map(|(group, all)| {
-        let in_order = choose_in_group(all, most(group)).enumerate();
-        in_order.map(move |(place, placed)| (group, place < most(group) / 2, placed.name()))
-    });
-    let mut fair = in_fair_order(chosen.collect(), 1, |(group, ..)| (group, 1));
-    fair.truncate(view.caps().unattached_per_offer);
+    let claims = groups.iter().map(|group| (group.chain, group.members.len().min(most(group.chain))));
+    let places = share_out(&claims.collect_vec(), view.caps().unattached_per_offer);
+    let (mut fair, mut in_order, mut chosen) = (Vec::new(), HashMap::new(), vec![0; groups.len()]);
+    for index in places {
+        let Group { chain, members } = &groups[index];
+        let next = in_order.entry(index).or_insert_with(|| choose_in_group(members, most(chain))).next();
+        fair.extend(next.map(|placed| (*chain, chosen[index] < most(chain) / 2, placed.name())));
+        chosen[index] += 1;
+    }
     let mut offer =
         UnattachedOffer { first: fair.iter().map(|(.., name)| *name).collect(), ..Default::default() };
     if fair.len() > NAMES_IN_PAGE {
@@ -128,9 +105,9 @@ pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<Unatta
             offer.chosen.extend(pages);
         }
     }
-    if view.keep().is_some() && fair.len() < groups.values().map(Vec::len).sum() {
-        let latest =
-            latest_unenrolled(groups.values().flatten(), view.caps().unattached_per_offer.div_ceil(2));
+    if view.keep().is_some() && fair.len() < by_key.len() {
+        let all = groups.iter().flat_map(|group| &group.members);
+        let latest = latest_unenrolled(all, view.caps().unattached_per_offer.div_ceil(2));
         let first = latest.iter().take(NAMED_FIRST).chain(&offer.first);
         offer.first = first.unique_by(|name| name.key).copied().collect();
         let named: BTreeSet<_> =
@@ -140,9 +117,9 @@ pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<Unatta
             .chosen
             .extend(pages::cut_to_fit(&others, MAX_UNATTACHED_PAGES.saturating_sub(offer.chosen.len())));
     }
-    let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
+    let large = groups.iter().filter(|group| group.members.len() > most(group.chain)).collect();
     let mut left = view.caps().unattached_pages;
-    for (_, all) in in_fair_order(large, 1, |(group, _)| (group, 1)) {
+    for Group { members: all, .. } in in_fair_order_by_key(large, 1, |group| (group.chain.split_last(), 1)) {
         let part = |most| pages::cut(choose_in_group(all, most).map(|placed| placed.name()));
         let whole = std::iter::once(pages::cut(all.iter().map(Placed::name)));
         let fits = |pages: &Vec<Page>| pages.len() <= left.min(view.caps().unattached_pages / 2);
@@ -152,13 +129,12 @@ pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<Unatta
         }
     }
     let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);
-    let named = BTreeSet::from_iter(names.map(|name| name.key));
-    offer.keys = groups.values().flatten().map(|placed| placed.name().key).collect();
-    offer.unnamed = offer.keys.difference(&named).copied().collect();
+    let named = HashSet::<_>::from_iter(names.map(|name| name.key));
+    offer.keys = by_key.iter().map(|(key, _)| key.0.as_chunks().0[0]).dedup().collect();
+    offer.unnamed = offer.keys.iter().filter(|key| !named.contains(*key)).copied().collect();
     offer.is_whole = offer.unnamed.is_empty();
-    let chosen = fair.iter().map(|(group, ..)| *group).counts();
-    let in_part = groups.iter().filter(|(group, all)| chosen.get(group) != Some(&all.len()));
-    offer.digest = super::digest_of(in_part.flat_map(|(_, all)| all).map(|placed| placed.key).sorted());
+    let in_part = by_key.iter().filter(|(_, index)| chosen[*index] < groups[*index].members.len());
+    offer.digest = super::digest_of(in_part.map(|(key, _)| *key));
     Ok(offer)
 }
 
@@ -173,7 +149,7 @@ fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize)
     let by_date = by_arrival.iter().sorted_by_key(|(date, _)| Reverse(*date));
     let latest = by_arrival.iter().rev().interleave(by_date).map(|(_, placed)| *placed);
     let latest = latest.unique_by(|placed| placed.key).collect_vec();
-    let shared = in_fair_order(latest.clone(), 1, |placed| (&placed.above, 1));
+    let shared = in_fair_order_by_key(latest.clone(), 1, |placed| (placed.above.split_last(), 1));
     latest
         .into_iter()
         .interleave(shared)
@@ -187,14 +163,16 @@ fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize)
 /// push out. The others were revoked last, and so their revocations are the likeliest to have been on their way when
 /// the sponsor was revoked.
 fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = Placed<'a>> + use<'a> {
-    let fair = |in_order: Vec<Placed<'a>>| {
-        in_fair_order_by_key(in_order, 1, |placed| (Some((placed.key, &placed.above[..])), 1))
+    let have_one_sponsor = all.iter().map(|placed| placed.above).all_equal();
+    let fair = |in_order: Vec<Placed<'a>>| match have_one_sponsor {
+        true => in_order,
+        false => in_fair_order_by_key(in_order, 1, |placed| (Some((placed.key, placed.above)), 1)),
     };
     let known_since = |placed: &Placed| match placed.unattached_revocation.enrolled() {
         Some(enrolled) => (false, enrolled.at),
         None => (true, placed.unattached_revocation.revoked_at),
     };
-    let mut oldest = fair(all.iter().cloned().sorted_by_key(known_since).collect());
+    let mut oldest = fair(all.iter().copied().sorted_by_key(known_since).collect());
     oldest.sort_by_key(|placed| match &placed.unattached_revocation.known {
         Known::Enrollment(enrolled) if enrolled.is_member => 0,
         Known::Signer(.., true) => 1,
@@ -216,5 +194,5 @@ fn sponsors_among_strangers<'a>(all: &[Placed<'a>]) -> Vec<Placed<'a>> {
             Known::Signer(signer, ..) if signer != placed.key => Some(signer),
             _ => None,
         }));
-    strangers().filter(|placed| signers.contains(placed.key)).cloned().collect()
+    strangers().filter(|placed| signers.contains(placed.key)).copied().collect()
 }

@@ -8,6 +8,9 @@ use hashbrown::HashTable;
 use super::UnattachedRevocation;
 use crate::fact::Key;
 
+/// Up to this many changes are made one by one, which is quicker than going through all rows.
+const FEW_CHANGES: usize = 32;
+
 /// Sorted by key.
 #[derive(Clone, Default)]
 pub(super) struct UnattachedTable(Vec<(Key, UnattachedRevocation)>);
@@ -35,6 +38,10 @@ impl UnattachedTable {
 
     pub fn apply(&mut self, changes: Changes) {
         let mut rows = changes.rows;
+        if rows.len() <= FEW_CHANGES {
+            self.0.reserve_exact(rows.len());
+            return rows.into_iter().for_each(|(key, change)| self.change_one(key, change));
+        }
         rows.sort_unstable_by_key(|(key, _)| *key);
         self.0.retain(|(key, _)| rows.binary_search_by(|(other, _)| other.cmp(key)).is_err());
         let mut fewer = Vec::from_iter(
@@ -48,6 +55,15 @@ impl UnattachedTable {
         // The stable sort finds the two runs, and only merges them.
         self.0.sort_by_key(|(key, _)| *key);
         self.0.shrink_to_fit();
+    }
+
+    fn change_one(&mut self, key: Key, change: Option<UnattachedRevocation>) {
+        match (self.0.binary_search_by(|(other, _)| other.cmp(&key)), change) {
+            (Ok(place), Some(new)) => self.0[place].1 = new,
+            (Ok(place), None) => _ = self.0.remove(place),
+            (Err(place), Some(new)) => self.0.insert(place, (key, new)),
+            (Err(_), None) => {}
+        }
     }
 }
 
@@ -87,7 +103,7 @@ mod tests {
     fn it_agrees_with_a_map_after_changes_of_any_size() {
         let (mut random, mut table, mut map) =
             (fastrand::Rng::with_seed(1), UnattachedTable::default(), BTreeMap::new());
-        for count in [3, 400, 0, 1, 50, 1000, 2] {
+        for count in [3, 400, 0, 1, 50, 1000, 2, 30, 30] {
             let mut changes = Changes::default();
             for _ in 0..count {
                 let (key, at) = (Key([random.u8(..); 32]), random.bool().then(|| random.u64(..)));

@@ -25,6 +25,8 @@ const FEW_REVOCATIONS: usize = 16;
 #[derive(Default)]
 pub(crate) struct UnattachedList {
     listed: Mutex<Option<Unattached>>,
+    /// Held while an offer is made, so that concurrent meetings share one. It is taken before `listed`.
+    choosing: Mutex<()>,
     /// The list has missed a change. This is a flag, since the commit that made the change may hold the list's lock.
     is_outdated: AtomicBool,
     /// A whole piece of work on it has left more to do.
@@ -84,9 +86,14 @@ impl UnattachedList {
         if let Some(offer) = offer {
             return Ok(offer);
         }
-        let offer = Arc::new(offer::choose(&view, &by_key)?);
         let is_same =
             |kept: &&mut Unattached| (kept.generation, kept.edition) == (view.generation(), edition);
+        let _choosing = self.choosing.lock();
+        let made_meanwhile = self.listed.lock().as_mut().filter(is_same).and_then(|kept| kept.offer.clone());
+        if let Some(offer) = made_meanwhile {
+            return Ok(offer);
+        }
+        let offer = Arc::new(offer::choose(&view, &by_key)?);
         if let Some(kept) = self.listed.lock().as_mut().filter(is_same) {
             kept.offer = Some(offer.clone());
         }

@@ -587,7 +587,7 @@ impl UnattachedSwap {
 
     /// Each unattached revocation is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<UnattachedMessage>> {
-        let is_offered = |key| self.offer.keys.contains(key) || self.subkeys.keys.contains(key);
+        let is_offered = |key| self.offer.keys.binary_search(key).is_ok() || self.subkeys.keys.contains(key);
         if keys.is_empty()
             || keys.len() > UNATTACHED_AT_ONCE
             || !keys.iter().all(|key| is_offered(key) && self.served.insert(*key))
