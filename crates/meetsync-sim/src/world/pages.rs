@@ -1,5 +1,5 @@
-//! The pages of unattached revocations that one device has been sent since it started. A later offer names them only by
-//! their tags.
+//! The pages of unattached revocations that one device has been sent. A later offer names them only by their tags, also
+//! after a restart.
 
 use std::collections::BTreeMap;
 

@@ -79,6 +79,11 @@ impl View {
         Ok(cursors)
     }
 
+    /// Stands for the whole log, as far as its last checksum tells it from other logs of the same length.
+    pub(crate) fn history_digest(&self) -> Result<[u8; 32]> {
+        Ok(self.history(self.end)?.update(&self.end.to_le_bytes()).finalize().into())
+    }
+
     fn history(&self, at: Position) -> Result<blake3::Hasher> {
         let mut history = blake3::Hasher::new();
         if at > 0 {

@@ -127,11 +127,11 @@ pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKey
             if read % MOST_READ == 0 {
                 pause();
             }
-            if view.is_enrolled(&key)? {
+            let is_revoked = view.is_revoked(&key)?;
+            if (is_revoked && revoked.len() > MOST_READ) || view.is_enrolled(&key)? {
                 return Ok(false);
             }
-            let is_revoked = view.is_revoked(&key)?;
-            revoked.extend((is_revoked && revoked.len() <= MOST_READ).then(|| start(key)));
+            revoked.extend(is_revoked.then(|| start(key)));
             Ok(!is_revoked && seen.insert(key))
         };
         std::iter::from_fn(|| walk.next(&mut is_wanted).transpose()).map_ok(start).take(most).collect()

@@ -123,11 +123,14 @@ mod tests {
             let chain = |_| Subtree::from_iter((0..random.usize(..5)).map(|_| Key([random.u8(..3); 32])));
             let chains = (0..count).map(chain).sorted().dedup().collect_vec();
             let claims = chains.iter().map(|chain| (&chain[..], random.usize(..9))).collect_vec();
-            let entries = claims.iter().enumerate().flat_map(|(index, (_, wanted))| vec![index; *wanted]);
-            let (mut fair, places) =
-                (in_fair_order(entries.collect(), 1, |it| (&chains[*it], 1)), random.usize(..150));
-            fair.truncate(places);
-            assert_eq!(share_out(&claims, places), fair);
+            let entries =
+                (0..claims.len()).flat_map(|index| vec![(index, chains[index].clone()); claims[index].1]);
+            let (fair, places) =
+                (in_fair_order(entries.collect(), 1, |(_, chain)| (chain, 1)), random.usize(..150));
+            assert_eq!(
+                share_out(&claims, places),
+                fair.iter().take(places).map(|(index, _)| *index).collect_vec()
+            );
         }
     }
 }

@@ -9,6 +9,7 @@
 //! those that are not prepaid. `journal/bugs/bug-13-revocations-left-behind.md` has the reasons.
 
 mod by_signer;
+mod cache_file;
 mod dead_keys;
 mod drawn_markers;
 mod fallen_room;
@@ -21,6 +22,7 @@ mod revoked_subkeys;
 mod room;
 mod table;
 mod upkeep;
+mod vain_rounds;
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -32,9 +34,10 @@ use parking_lot::Mutex;
 pub(crate) use dead_keys::DeadKeys;
 pub(crate) use drawn_markers::{draw_markers, salted_lot};
 pub(crate) use offer::{Offered, UnattachedOffer};
-pub(crate) use pages::{HeardPages, MAX_UNATTACHED_PAGES, NAMES_IN_PAGE, Page};
+pub(crate) use pages::{MAX_UNATTACHED_PAGES, NAMES_IN_PAGE, Page};
 pub(crate) use revoked_subkeys::RevokedSubkeys;
 pub(crate) use upkeep::UnattachedList;
+pub(crate) use vain_rounds::RoundInputs;
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Ledger, Refusal};
@@ -42,18 +45,24 @@ use crate::fact::{Fact, Key};
 use crate::revocations::{Origin, Stake};
 use crate::store::{Position, Result, StoreError, View};
 use crate::trust::LogPoint;
+use cache_file::CacheFile;
 use dead_keys::VainInquiries;
 use list::{Unattached, UnattachedRevocation};
+use pages::HeardPages;
 use revoked_subkeys::NO_SIGNER;
 use room::Room;
+use vain_rounds::VainRounds;
 
 /// With more new revocations than this, going through the index is quicker than reading them.
 const MOST_READ: usize = 1024;
 
-/// What is kept between meetings, besides the list. All but `heard` and `in_vain` follows from the store.
+/// What is kept between meetings, besides the list. Only `dead` and `subkeys` follow from the store.
 #[derive(Default)]
 pub(super) struct UnattachedCache {
     heard: HeardPages,
+    vain_rounds: VainRounds,
+    /// Keeps those two across a restart.
+    file: CacheFile,
     in_vain: VainInquiries,
     dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
     subkeys: Mutex<Option<Arc<RevokedSubkeys>>>,
@@ -131,10 +140,6 @@ impl Ledger {
             }
         }
         Ok(true)
-    }
-
-    pub(crate) fn heard_pages(&self) -> &HeardPages {
-        &self.unattached.heard
     }
 
     /// The revocations that a meeting offers, in that order, for a bundle. They end at about `max_bytes`.

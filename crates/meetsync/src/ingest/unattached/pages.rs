@@ -1,14 +1,17 @@
 //! Cuts a long list of names into **pages**, so that a peer needs to receive only the pages that it lacks.
 //!
 //! The cuts depend on the keys, so two devices with nearly the same names have nearly the same pages. A device
-//! remembers the pages that it has received, so the next meeting goes on where a short one ended.
+//! remembers the pages that it has received, so the next meeting goes on where a short one ended, also after a
+//! restart.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use itertools::Itertools;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::Offered;
+use super::cache_file::Slot;
+use super::{Ledger, Offered};
 
 pub(crate) const NAMES_IN_PAGE: usize = 64;
 /// The most pages in each list of an offer.
@@ -16,7 +19,7 @@ pub(crate) const MAX_UNATTACHED_PAGES: usize = 256;
 /// A thief can choose its keys, and would otherwise get a page for each.
 const LEAST_IN_PAGE: usize = 16;
 /// The longest offer that one peer can make, in 0.5 MB.
-const REMEMBERED: usize = 512;
+pub(super) const REMEMBERED_PAGES: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct Page {
@@ -26,9 +29,10 @@ pub(crate) struct Page {
     pub names: Arc<[Offered]>,
 }
 
-/// The remembered pages. Those that were last received or used come last.
+/// The remembered pages, each with its slot in the file. Those that were last received or used come last. `None` until
+/// the file has been read.
 #[derive(Default)]
-pub(crate) struct HeardPages(Mutex<VecDeque<Page>>);
+pub(super) struct HeardPages(Mutex<Option<VecDeque<(Page, usize)>>>);
 
 impl Page {
     pub fn of(names: &[Offered]) -> Self {
@@ -38,18 +42,37 @@ impl Page {
     }
 }
 
-impl HeardPages {
-    pub fn all(&self) -> Vec<Page> {
-        self.0.lock().iter().cloned().collect()
+impl Ledger {
+    pub(crate) fn heard_pages(&self) -> Vec<Page> {
+        self.heard().iter().map(|(page, _)| page.clone()).collect()
     }
 
-    pub fn remember(&self, page: Page) {
-        let mut pages = self.0.lock();
-        pages.retain(|other| other.digest != page.digest);
-        if pages.len() == REMEMBERED {
-            pages.pop_front();
+    pub(crate) fn remember_page(&self, page: Page) {
+        let mut pages = self.heard();
+        if let Some(known) = pages.iter().position(|(other, _)| other.digest == page.digest) {
+            let known = pages.remove(known);
+            return pages.extend(known);
         }
-        pages.push_back(page);
+        let count = pages.len();
+        let slot = pages.pop_front_if(|(first, _)| first.names.is_empty() || count == REMEMBERED_PAGES);
+        let slot = slot.map_or(count, |(_, slot)| slot);
+        let content = Vec::from_iter(page.names.iter().flat_map(|name| [name.key, name.signer]));
+        self.unattached.file.write(self.store(), Slot::Page(slot), content.as_flattened());
+        pages.push_back((page, slot));
+    }
+
+    fn heard(&self) -> MappedMutexGuard<'_, VecDeque<(Page, usize)>> {
+        let page = |content: Option<Vec<u8>>| {
+            let content = content.unwrap_or_default();
+            let names = content.as_chunks().0.as_chunks().0.iter();
+            Page::of(&Vec::from_iter(names.map(|&[key, signer]| Offered { key, signer })))
+        };
+        let read = || {
+            let slots = self.unattached.file.read(self.store(), (0..REMEMBERED_PAGES).map(Slot::Page));
+            // A damaged slot has an empty page, and is the first to be used again.
+            slots.into_iter().map(page).zip(0..).sorted_by_key(|(page, _)| !page.names.is_empty()).collect()
+        };
+        MutexGuard::map(self.unattached.heard.0.lock(), |pages| pages.get_or_insert_with(read))
     }
 }
 

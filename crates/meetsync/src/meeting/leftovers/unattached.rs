@@ -19,7 +19,9 @@ use itertools::Itertools;
 use super::unattached_inquiry::{self, Inquiry};
 use super::unattached_pages::{self, Lot, Reserve, pack, tag, unpack};
 use crate::fact::{Fact, Key, file};
-use crate::ingest::{NAMES_IN_PAGE, Offered, Page, RevokedSubkeys, UnattachedOffer, UnattachedTaken};
+use crate::ingest::{
+    NAMES_IN_PAGE, Offered, Page, RevokedSubkeys, RoundInputs, UnattachedOffer, UnattachedTaken,
+};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     KEYS_IN_INQUIRY, LEAST_LISTING_READS, LISTING_READS, LISTING_READS_PER_FACT, MAX_INQUIRIES,
@@ -50,8 +52,11 @@ pub struct UnattachedSwap {
     salt: [u8; 32],
     keys_digest: KeysDigest,
     peer: Option<Key>,
+    is_peer_partial: bool,
     /// Both sides have had the same revoked keys at some moment, or the leader has said that no round follows.
     is_needless: bool,
+    /// It is needless only because an earlier meeting's round was in vain.
+    is_spared: bool,
     /// The last fingerprint that the follower has told.
     followers: Option<Fingerprint>,
     /// The leader's and the follower's fingerprints, when the last round began.
@@ -114,6 +119,8 @@ pub struct UnattachedSwap {
 
 #[derive(Default)]
 struct Round {
+    /// This side's, for as long as the round may be remembered as one in vain.
+    inputs: Option<RoundInputs>,
     has_heard_names: bool,
     /// The peer's names that are still to be gone through, and how many pages of the first lot are on their way.
     lots: VecDeque<Lot>,
@@ -148,7 +155,9 @@ impl UnattachedSwap {
             salt: parameters.salt,
             keys_digest: parameters.keys_digest,
             peer: parameters.peer.last().copied(),
+            is_peer_partial: parameters.is_peer_partial,
             is_needless: false,
+            is_spared: false,
             followers: None,
             at_last_round: None,
             expected: None,
@@ -189,9 +198,9 @@ impl UnattachedSwap {
         }
     }
 
-    /// The first fingerprints were the same, and those cover the revoked keys.
-    pub fn note_same(&mut self) {
-        self.is_needless = true;
+    /// The first fingerprints were the same, and those cover the revoked keys or a round in vain.
+    pub fn note_same(&mut self, rests_on_vain_round: bool) {
+        (self.is_needless, self.is_spared) = (true, rests_on_vain_round);
     }
 
     /// For a follower whose leader will not stop asking. It calls for the early round, and needs no other once all
@@ -214,7 +223,7 @@ impl UnattachedSwap {
     /// Whether the peer is known to have held no revocation at link-up that this side lacks. `Same` after a round does
     /// not show that: it only says that no further round follows.
     pub fn has_all_of_peers(&self) -> bool {
-        self.is_needless && self.rounds == 0
+        !self.is_spared && self.is_needless && self.rounds == 0
     }
 
     pub fn has_begun(&self) -> bool {
@@ -467,8 +476,14 @@ impl UnattachedSwap {
             }
             _ => return Err(Failure::OUT_OF_TURN),
         };
-        let has_ended = self.round.take_if(|round| round.is_done && round.is_peer_done).is_some();
-        if has_ended && self.early == Early::Announced {
+        let ended = self.round.take_if(|round| round.is_done && round.is_peer_done);
+        if let (Some(Round { inputs: Some(inputs), .. }), Some(peer)) = (&ended, &self.peer)
+            && self.asked.is_empty()
+            && self.served.is_empty()
+        {
+            host.ledger.remember_vain_round(*inputs, peer, &self.salt);
+        }
+        if ended.is_some() && self.early == Early::Announced {
             // A name that found no room may find some once its signer has crossed.
             (self.early, self.rounds, self.named) = (Early::Over, 0, BTreeSet::new());
             self.unpaid_below.clear();
@@ -486,7 +501,12 @@ impl UnattachedSwap {
 
     /// Makes this side's offer, without the first names that either side has given already.
     fn begin_round(&mut self, host: &Host, rest: Rest) -> Result<Vec<UnattachedMessage>> {
-        (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
+        let is_plain = self.rounds == 0 && self.early == Early::Unwanted && !self.names_subkeys;
+        let is_agreed = matches!(rest, Rest::Complete);
+        // Taken first, so that whatever arrives during the round outdates them.
+        let inputs =
+            if is_plain && is_agreed { Some(host.ledger.round_inputs(&host.view()?)?) } else { None };
+        (self.rounds, self.round) = (self.rounds + 1, Some(Round { inputs, ..Round::default() }));
         self.offer = host.offered_unattached()?;
         if self.names_subkeys {
             // Release 0.2.0 asks for all that are named.
@@ -508,7 +528,6 @@ impl UnattachedSwap {
         let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));
         let chosen = self.offer.chosen.iter().chain(&self.subkeys.pages).map(tag).collect();
         let names = UnattachedMessage::Names { signers, keys, chosen, further: further.collect() };
-        let is_agreed = matches!(rest, Rest::Complete);
         let more = unattached_inquiry::announce(host, &self.salt, &self.offer, is_agreed)?;
         Ok(more.map(UnattachedMessage::More).into_iter().chain([names]).collect())
     }
@@ -528,7 +547,14 @@ impl UnattachedSwap {
             replies = self.begin_round(host, rest)?;
         }
         let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
-        let known = (&*self.offer, host.ledger.heard_pages());
+        let known = (&*self.offer, host.ledger);
+        let tags = BTreeSet::from_iter(chosen.iter().chain(further.iter().map(|(tag, _)| tag)));
+        let has_the_rest =
+            self.more.as_ref().map_or(self.offer.is_whole, |more| more.digest == self.offer.digest);
+        // Two with no pages have short rounds, and two with the same unattached revocations need none.
+        if has_the_rest && tags == self.unserved.iter().map(|(tag, _)| tag).collect() {
+            round.inputs = None;
+        }
         round.has_heard_names = true;
         round.inquiry = self.more.take().map(|more| Inquiry::new(self.salt, self.peer, more, &self.offer));
         let skip = |unheard: &mut Vec<_>| {
@@ -580,7 +606,7 @@ impl UnattachedSwap {
         let round = self.round.as_mut().filter(|_| names.len() <= NAMES_IN_PAGE).ok_or(UNASKED)?;
         round.pages_awaited = round.pages_awaited.checked_sub(1).ok_or(UNASKED)?;
         round.lots.front_mut().ok_or(UNASKED)?.names.extend(names);
-        host.ledger.heard_pages().remember(Page::of(names));
+        host.ledger.remember_page(Page::of(names));
         self.useful_bytes += (names.len() * size_of::<ShortId>()) as u64;
         (round.pages_awaited == 0).then(|| self.ask_on(host)).into_iter().collect()
     }
@@ -658,6 +684,11 @@ impl UnattachedSwap {
                 {
                     self.useful_bytes += size_of_val(&hints[..]) as u64;
                     return Ok(UnattachedMessage::Inquire(List(hints)));
+                }
+                let is_exhaustive = |it: &Inquiry| it.leaves_nothing_to_draws(self.is_peer_partial);
+                // Otherwise a round with another salt could bring more.
+                if !(round.reserve.is_empty() && round.inquiry.as_ref().is_none_or(is_exhaustive)) {
+                    round.inputs = None;
                 }
                 round.is_done = true;
                 return Ok(UnattachedMessage::Done { is_disk_full: self.is_disk_full });

@@ -76,6 +76,8 @@ pub struct Inquiry {
     open: Option<Vec<ShortId>>,
     /// The keys that were listed first, if there may be more.
     first_listed: Option<BTreeSet<ShortId>>,
+    /// There may be more than all lists hold.
+    has_unlisted: bool,
     in_vain: usize,
 }
 
@@ -91,6 +93,7 @@ impl Inquiry {
             keys: None,
             open: None,
             first_listed: None,
+            has_unlisted: false,
             in_vain: 0,
         }
     }
@@ -144,10 +147,18 @@ impl Inquiry {
         Ok(None)
     }
 
+    /// Whether the peer can have no prepaid revocation that this side has neither heard nor asked about, once all pages
+    /// are heard and [`Self::next`] has no more. A partial peer may have that of any live key outside what it keeps.
+    pub fn leaves_nothing_to_draws(&self, is_peer_partial: bool) -> bool {
+        let has_asked_all = self.keys.as_ref().is_some_and(Vec::is_empty) && self.first_listed.is_none();
+        self.more.is_whole || self.has_the_rest || (has_asked_all && !self.has_unlisted && !is_peer_partial)
+    }
+
     fn next_keys(&mut self, host: &Host) -> Result<Option<Vec<ShortId>>> {
         let Some(left) = &mut self.keys else { return Ok(None) };
         if let Some(asked) = self.first_listed.take_if(|_| left.is_empty()) {
             let dead = host.dead_keys(MOST_LISTED)?;
+            self.has_unlisted = dead.has_more;
             let others = dead.unrevoked.iter().copied().filter(|key| !asked.contains(key));
             left.extend(others.take(MOST_LISTED - FIRST_LISTED));
         }

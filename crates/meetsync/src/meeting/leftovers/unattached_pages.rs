@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use itertools::Itertools;
 
 use crate::Caps;
-use crate::ingest::{HeardPages, Offered, Page, UnattachedOffer};
+use crate::ingest::{Ledger, Offered, Page, UnattachedOffer};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     MAX_UNATTACHED_PAGES, NEAR_PAGES, PAGES_AT_ONCE, PAGES_BLINDLY, PAGES_FOR_PAID_UNATTACHED,
@@ -111,7 +111,7 @@ pub fn unpack(signers: &[ShortId], keys: &[(ShortId, u16)]) -> Result<Vec<Offere
 /// The lots of an offer that names `first`, and has the `chosen` pages and the `further` ones of its large groups.
 pub fn plan(
     salt: &[u8; 32],
-    (own, heard): (&UnattachedOffer, &HeardPages),
+    (own, ledger): (&UnattachedOffer, &Ledger),
     first: Vec<Offered>,
     chosen: &[ShortId],
     further: &[(ShortId, u8)],
@@ -122,14 +122,14 @@ pub fn plan(
     }
     let own: BTreeSet<ShortId> = own.pages().map(|page| tag(salt, page)).collect();
     let known: HashMap<ShortId, Page> =
-        heard.all().into_iter().map(|page| (tag(salt, &page), page)).collect();
+        ledger.heard_pages().into_iter().map(|page| (tag(salt, &page), page)).collect();
     let lot_of = |tags: &[ShortId]| {
         let mut lot = Lot::default();
         for tag in tags.iter().filter(|tag| !own.contains(*tag)) {
             match known.get(tag) {
                 Some(page) => {
                     lot.names.extend(page.names.iter());
-                    heard.remember(page.clone());
+                    ledger.remember_page(page.clone());
                 }
                 None => lot.unheard.push(*tag),
             }

@@ -15,6 +15,8 @@ pub struct Summary {
     own: [u8; 16],
     peers: [u8; 16],
     vouches: bool,
+    /// It names a round of unattached revocations that was in vain, and so does not cover the revoked keys.
+    pub rests_on_vain_round: bool,
 }
 
 impl Summary {
@@ -25,7 +27,16 @@ impl Summary {
         }
         let (view, parameters, spans) =
             (context.view()?, context.parameters, context.progress.kept_by_both());
-        let besides_items = if context.progress.is_limited() {
+        let vain_round = match parameters.peer.last() {
+            // A revocation that is not in the store is no input of a round.
+            Some(peer) if parameters.keys_digest.of(&view) == view.revoked_digest() => {
+                context.host.ledger.vain_round(&view, peer)?
+            }
+            _ => None,
+        };
+        let besides_items = if let Some(name) = vain_round {
+            name.to_vec()
+        } else if context.progress.is_limited() {
             // Their revoked keys always differ. Of those that have no marker in these spans, only the unattached
             // revocations cross.
             let ledger = context.host.ledger;
@@ -47,7 +58,8 @@ impl Summary {
         });
         let (own, peers) =
             if parameters.side == Side::Listener { (leaders, followers) } else { (followers, leaders) };
-        Ok(Some(Self { spans, items, own, peers, vouches: context.vouches_for(&view) }))
+        let (vouches, rests_on_vain_round) = (context.vouches_for(&view), vain_round.is_some());
+        Ok(Some(Self { spans, items, own, peers, vouches, rests_on_vain_round }))
     }
 
     pub fn message(&self) -> Message {
