@@ -9,3 +9,5 @@ A carrier held ten removals, and then got 7,200 facts that removed nobody. After
 **Cause.** `View::note_roster` compares a roster with its predecessor only while 1 to 1,024 facts are staged. In a longer commit, and in all that a start replays, every version above the first counts as a removal.
 
 **Not fixed.** No fix has been attempted yet. The check's own rough prototype always compared, and all ten crossed. Its cost in a bulk load was not measured.
+
+**Test.** `nor_do_they_in_a_long_commit` in `meetings/right_roster/latest_removals.rs` is marked.

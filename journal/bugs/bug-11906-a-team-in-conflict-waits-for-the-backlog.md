@@ -9,3 +9,5 @@ A device lacked 26,000 facts of 360 teams. It answered for 354 after one meeting
 **Cause.** An answer about such a team cannot rest on heads, which is right. But the leader asks ahead only about the two devices' own teams, so nothing fetches the rosters that would end the refusal.
 
 **Not fixed.** No fix has been attempted yet. Once the heads show a conflict, the leader could ask about that team as about its own.
+
+**Test.** `a_team_whose_highest_version_is_in_conflict_is_answered_after_two_short_meetings` in `meetings/right_roster/heads.rs` is marked.

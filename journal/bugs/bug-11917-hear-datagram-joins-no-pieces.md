@@ -7,3 +7,5 @@ Status: open (stall). An app of the library or the bindings that passes packets 
 **Cause.** Only a `Broadcast` remembers pieces between calls.
 
 **Not fixed.** No fix has been attempted yet. The device could keep the pieces for all callers. Several tests use `hear_datagram` to stand for a hearer of release 0.2.0, and would need another.
+
+**Test.** `a_device_joins_pieces_without_a_broadcast_of_its_own` in `meetings/revocations_cross/datagrams.rs` is marked.

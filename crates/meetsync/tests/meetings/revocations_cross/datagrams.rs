@@ -651,3 +651,13 @@ fn also_if_that_datagram_has_room_only_for_the_short_form() {
         hearer.hear_datagram(&sender.datagram(&tablet.key(), IPHONE_BYTES).unwrap().unwrap()).unwrap();
     assert_eq!(heard, Heard::Revoked { key: tablet.key() }, "it cannot be verified");
 }
+
+#[test]
+#[should_panic(expected = "the pieces are not joined")] // Known issue: bug 11917.
+fn a_device_joins_pieces_without_a_broadcast_of_its_own() {
+    let net = Network::new();
+    let (stolen, hearer) = (&net.teams[0][1], net.device(&net.teams[1][1], &[]));
+    let (mut radio, _) = announcing_a_second_sponsors(&net, stolen);
+    (0..100).filter_map(|_| radio.next_turn().unwrap()).for_each(|it| _ = hearer.hear_datagram(&it).unwrap());
+    assert!(is_revoked(&hearer, stolen), "the pieces are not joined");
+}

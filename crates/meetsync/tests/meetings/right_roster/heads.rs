@@ -624,3 +624,15 @@ fn a_phone_gets_a_removal_from_above_its_teams_while_members_are_still_crossing(
         assert_eq!(count_held(&phone, &removals), removals.len());
     });
 }
+
+#[test]
+#[should_panic(expected = "it waits for the backlog")] // Known issue: bug 11906.
+fn a_team_whose_highest_version_is_in_conflict_is_answered_after_two_short_meetings() {
+    let scene = Scene::new();
+    let conflicts =
+        (0..8).flat_map(|team| [1, 2].map(|size| scene.roster(&scene.teams[team][0], team, TOP + 1, size)));
+    let conflicts = Vec::from_iter(conflicts);
+    let (behind, ahead) = (scene.behind(&[]), scene.ahead(&conflicts));
+    (0..2).for_each(|_| scene.meet(|pair| pair, &behind, &ahead));
+    assert_eq!(scene.refused(&behind, &conflicts), NONE, "it waits for the backlog");
+}

@@ -278,3 +278,28 @@ fn an_idle_meeting_names_none_however_slow_its_link() {
         assert_eq!(with, without);
     }
 }
+
+/// After ten removals, a carrier gets five versions of most other teams' rosters, which drop nobody, in commits of this
+/// size. Returns how many of the removals cross in a short meeting.
+fn removals_beside_harmless_rosters(in_commit: usize) -> usize {
+    let fleet = Fleet::new();
+    let removals = Vec::from_iter((0..10).map(|team| fleet.roster(team, 2, 15)));
+    let harmless = (2..7).flat_map(|version| (10..TEAMS).map(move |team| (team, version)));
+    let harmless = Vec::from_iter(harmless.map(|(team, version)| fleet.roster(team, version, 16)));
+    let [giver, taker] =
+        [(0, &removals[..]), (1, &[])].map(|(team, facts)| fleet.device(team, false, &[facts]));
+    harmless.chunks(in_commit).for_each(|facts| _ = giver.add_facts(facts).unwrap());
+    Meeting::over_radio([&giver, &taker], WEAK, Duration::from_secs(2), &fleet.net.clock, || false);
+    count_held(&taker, &removals)
+}
+
+#[test]
+fn control_harmless_rosters_in_short_commits_hold_up_no_removal() {
+    assert_eq!(removals_beside_harmless_rosters(1000), 10);
+}
+
+#[test]
+#[should_panic(expected = "they are taken for removals")] // Known issue: bug 11905.
+fn nor_do_they_in_a_long_commit() {
+    assert_eq!(removals_beside_harmless_rosters(10_000), 10, "they are taken for removals");
+}
