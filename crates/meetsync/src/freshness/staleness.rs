@@ -67,8 +67,8 @@ pub enum Staleness {
     },
     /// The disk could not store a revocation, so no yes rests on that key.
     #[error(
-        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or repair the disk. \
-If the refusal stays, meet a device that has the revocation, hand it in again, or revoke that key anew. If it still stays, \
+        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8} or of a key below it; free some space or repair the disk. \
+If the refusal stays, meet a device that has the revocation, hand it in again, or revoke the lost key anew. If it still stays, \
 too many came to remember them all: give it them all, and then declare that they were handed in again"
     )]
     RevocationDeclined {

@@ -17,7 +17,8 @@ use crate::platform::{Disk, Job, is_a_labs};
 use crate::revocations::{Label, NAMES, Name, REVOCATIONS, Reading, WalFile, WalRecord};
 use crate::store::{Result, Store, StoreError};
 
-/// A file in the store's folder that says that a WAL has been made. It reveals the loss of all the WAL's files.
+/// A file in the store's folder that says that a WAL has been made. It reveals the loss of all the WAL's files. In
+/// either folder it can become a marker, if the disk makes no new file.
 const MADE: &str = "home-made";
 /// A file that has been unreadable for this long is taken for lost, unless its label says that it has a record's only
 /// copy.
@@ -95,6 +96,7 @@ impl Copies {
         let mut held = None;
         for marked in self.seen.iter_mut().map(|reading| std::mem::take(&mut reading.marked)) {
             self.label.loss.is_alarm |= marked.is_alarm;
+            self.label.loss.is_uncopied |= marked.has_missed_some;
             for record in marked.records {
                 let held: &HashSet<Name> = held.get_or_insert_with(|| {
                     let judged = contents.of_kind(REVOCATIONS).filter(|it| !it.is_unjudged());
@@ -206,6 +208,14 @@ impl Copies {
         let save = move |file: &mut WalFile| saved.fetch_add(file.save(label, all).is_ok().into(), Relaxed);
         let result =
             round(self.files.iter_mut().map(|file| Box::new(move || _ = save(file)) as Job).collect());
+        // If the store's folder is short too, a stand-in follows.
+        if let [first, second] = &mut self.files[..]
+            && second.markers.is_short()
+            && !first.markers.is_short()
+            && let Err(error) = second.markers.write_missed(MADE)
+        {
+            tracing::debug!(%error, "could not note that the second folder has missed revocations");
+        }
         (saved.load(Relaxed), result)
     }
 
@@ -219,6 +229,9 @@ impl Copies {
         }
         if has_any && !self.was_made {
             self.was_made = store.write_note(MADE, &()).is_ok();
+        }
+        if let Some(second) = self.files.get(1).filter(|_| has_all) {
+            _ = second.markers.keep_spare(MADE);
         }
         self.give_back_loans();
         has_all

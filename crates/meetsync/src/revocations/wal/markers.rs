@@ -22,6 +22,8 @@ const MOST_MARKERS: usize = 256;
 const JUDGED: &str = "-j";
 const UNJUDGED: &str = "-u";
 const ALARM: &str = "-alarm";
+/// The folder has missed revocations that only the store's folder has.
+const MISSED: &str = "-missed";
 
 /// The markers in one folder.
 pub(super) struct Markers {
@@ -44,6 +46,7 @@ pub(super) struct Markers {
 pub(super) struct Marked {
     pub records: Vec<WalRecord>,
     pub is_alarm: bool,
+    pub has_missed_some: bool,
 }
 
 impl Markers {
@@ -61,6 +64,8 @@ impl Markers {
                 marked.records.push(record);
             } else if rest == ALARM {
                 marked.is_alarm = true;
+            } else if rest == MISSED {
+                marked.has_missed_some = true;
             } else {
                 continue;
             }
@@ -133,6 +138,22 @@ impl Markers {
         self.present.push(new.clone());
         self.stand_in = Some(new);
         self.disk.sync_names()
+    }
+
+    /// Notes that the folder has missed revocations, and has no room for their names. If the disk makes no new file,
+    /// the marker takes the file `spare`.
+    pub fn write_missed(&mut self, spare: &str) -> io::Result<()> {
+        let new = self.marker(MISSED, &[]);
+        if !self.present.contains(&new) {
+            self.disk.create(&new).map(drop).or_else(|_| self.disk.rename(spare, &new))?;
+            self.present.push(new);
+        }
+        self.disk.sync_names()
+    }
+
+    /// Makes the empty file `spare`, unless it is there.
+    pub fn keep_spare(&self, spare: &str) -> io::Result<()> {
+        self.disk.open(spare).or_else(|_| self.disk.create(spare)).map(drop)
     }
 
     /// Call it once the WAL's file has all the records. A marker that stays, or comes back after a crash, costs only

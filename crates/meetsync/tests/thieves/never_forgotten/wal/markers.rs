@@ -129,7 +129,6 @@ fn a_revocation_that_the_second_folder_missed_is_refused_after_a_wipe() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts the revoked key")] // Known issue: bug 11215.
 fn so_is_one_if_that_folder_made_no_new_file_either() {
     let scene = Scene::new();
     drop(scene.tablet(&[]));
@@ -145,6 +144,47 @@ fn so_is_one_if_that_folder_made_no_new_file_either() {
         !scene.comes_to_trust(&scene.start_on(scene.own_disks()), &[], scene.stolen()),
         "it trusts the revoked key"
     );
+}
+
+impl Scene {
+    /// The tablet takes `facts` while its second folder takes no write and makes no file. Then it is killed.
+    fn miss_in_second_folder(&self, history: &[Fact], facts: &[Fact]) {
+        drop(self.tablet(history));
+        let [store, second] = self.disks.clone();
+        let tablet = self.start_on([Arc::new(store), Arc::new(NoNewFiles(second))]);
+        self.take_no_write(1);
+        assert_eq!(tablet.add_facts(facts).unwrap(), [Intake::Stored]);
+        drop(tablet);
+        self.disks[1].stop_failing();
+    }
+}
+
+#[test]
+fn that_costs_no_answer_unless_the_store_is_wiped_before_the_folder_is_mended() {
+    let scene = Scene::new();
+    scene.miss_in_second_folder(&[], &scene.revocation());
+    let keys = [scene.stolen(), &scene.net.teams[1][3]];
+    for _ in ["mended", "and then wiped"] {
+        let tablet = scene.start_on(scene.own_disks());
+        scene.make_room(&tablet);
+        assert_eq!(scene.answers(&tablet, &[], &keys), [Some(false), Some(true)]);
+        drop(tablet);
+        scene.disks[0].restore(Default::default());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it allows the removed member")] // Known issue: bug 11215.
+fn a_removal_that_such_a_folder_missed_is_not_forgotten_in_a_wipe() {
+    let scene = Scene::new();
+    let (net, team) = (&scene.net, &scene.net.teams[2]);
+    let first = [net.roster(&team[0], 1, team)];
+    scene.miss_in_second_folder(&first, &[net.roster(&team[0], 2, &team[..3])]);
+    scene.disks[0].restore(Default::default());
+    let tablet = scene.start_on(scene.own_disks());
+    scene.answers(&tablet, &first, &[]);
+    let answer = tablet.is_allowed(&team[4].key(), &team[0].scope);
+    assert!(!matches!(answer, Ok(true)), "it allows the removed member");
 }
 
 #[test]
