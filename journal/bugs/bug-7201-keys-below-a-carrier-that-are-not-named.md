@@ -71,3 +71,15 @@ This is by reading, and nothing was built.
 - **More digests** would pass the marked test, and only move the bound.
 
 **Tests.** The last two in `thieves/witnesses/cut_short.rs` have lost their marks. `cut_short_accounts.rs` has the new cases, and a marked one for the far sponsors.
+
+## With a standing deputy, the account comes late
+
+The case of [bug 11007](bug-11007-a-deputy-voids-a-warning.md), 200 revoked tablets below a coordinator who has a deputy, still ends in a yes if the link is cut early. The depot then has no warning at all.
+
+| the link is cut after | runs in which revoked tablets were allowed |
+| --- | --- |
+| 6,000 bytes | 4 of 6 |
+| 9,000 bytes | 5 of 12 |
+| 12,000 or 16,000 bytes | 0 of 12 |
+
+Without the deputy, no run allowed any at 9,000 bytes. At that cut it showed only where the coordinator's key sorts before the deputy's. So the account is given, but behind several KB of the first reply. Which message that is was not traced. A first guess, that markers below the deputy are not named, did not show in virtual time.
