@@ -5,6 +5,7 @@
 
 use itertools::Itertools;
 
+use super::crowds;
 use super::eager::Announced;
 use super::rewind::{Rewind, Step};
 use crate::fact::Key;
@@ -27,7 +28,7 @@ pub(super) struct Summary {
     pub sketch: Sketch,
     /// Only the counts decide which side is behind, so its filter is kept apart.
     pub tally: Option<Tally>,
-    filter: KeyFilter,
+    pub filter: KeyFilter,
 }
 
 pub(super) enum Comparison {
@@ -74,13 +75,15 @@ impl Meeting {
 
 impl Announced {
     pub fn memory_bytes(&self) -> usize {
-        match self.prepared.as_ref().and_then(|prepared| prepared.comparison.as_ref()) {
-            Some(Comparison::Decoded(difference)) => difference.memory_bytes(),
-            Some(Comparison::Guessed(Some(Guessed { marks, .. }))) => {
-                marks.iter().map(|mark| size_of::<Item>() + mark.address.len()).sum()
+        let solved = self.outside().map_or(0, |outside| outside.difference.memory_bytes());
+        solved
+            + match self.prepared.as_ref().and_then(|prepared| prepared.comparison.as_ref()) {
+                Some(Comparison::Decoded(difference)) => difference.memory_bytes(),
+                Some(Comparison::Guessed(Some(Guessed { marks, .. }))) => {
+                    marks.iter().map(|mark| size_of::<Item>() + mark.address.len()).sum()
+                }
+                _ => 0,
             }
-            _ => 0,
-        }
     }
 }
 
@@ -98,46 +101,41 @@ impl Summary {
         {
             return Ok(comparison);
         }
-        let lacked = self.lacked_by_filter(view, mine)?;
         // Failing takes far longer than decoding.
         if self.surplus(view)?.unsigned_abs() <= ANNOUNCED_CELLS as u64 {
             let marks = Tier::RevokedMembers.span();
-            if let Some(difference) = Difference::from_sketch(view, &marks, &self.sketch, &lacked)? {
+            if let Some(difference) = Difference::from_sketch(view, &marks, &self.sketch, &[])? {
                 return Ok(Comparison::Decoded(difference));
             }
-        } else if !lacked.is_empty()
-            && let Some(guessed) = self.confirm(view, &lacked, &[], [].iter())?
-        {
-            return Ok(Comparison::Guessed(Some(guessed)));
         }
         self.guess(view, mine, &[]).map(Comparison::Guessed)
-    }
-
-    /// A short sketch shows only a marker or two unaided. So it is given the guess that the peer lacks the markers
-    /// whose keys its filter lacks, if that comes close to making the counts add up.
-    fn lacked_by_filter(&self, view: &View, mine: &Announced) -> Result<Vec<ShortId>> {
-        let Some(tally) = self.tally_if_short() else { return Ok(Vec::new()) };
-        let keys = view.tallied_keys(tally.since, mine.log_end).filter_ok(|key| !self.filter.may_have(key));
-        let keys: Vec<Key> = keys.take(MAX_GUESSED_REVOCATIONS as usize).try_collect()?;
-        if self.surplus(view)?.abs_diff(keys.len() as i64) > self.sketch.cells() as u64 {
-            return Ok(Vec::new());
-        }
-        keys.into_iter().map(|key| Ok(Step::of(view, key, 0)?.mark)).flatten_ok().collect()
     }
 
     /// Whether the peer's sketch is short, and its tally accounts for all the markers that it has more. The floods are
     /// then probably the same, and a second sketch would only hold up what the peer is sending.
     pub fn seems_only_ahead(&self, view: &View, mine: &Announced) -> bool {
-        self.tally_if_short().is_some_and(|their| {
-            let tallied =
-                view.revoked_beyond(Tally { count: 0, crowded: u8::MAX, ..their }, mine.log_end).len();
-            let shortfall = usize::from(their.count).saturating_sub(tallied);
-            shortfall > 0 && self.count.checked_sub(mine.count) == Some(shortfall as u32)
+        let shortfall = self.shortfall(view, mine.log_end);
+        self.is_short() && shortfall > 0 && self.count.checked_sub(mine.count) == Some(shortfall as u32)
+    }
+
+    /// How many more the peer's tally counts than this side had `before` that position.
+    pub fn shortfall(&self, view: &View, before: Position) -> usize {
+        self.tally.map_or(0, |their| {
+            let tallied = view.revoked_beyond(Tally { count: 0, crowded: u8::MAX, ..their }, before).len();
+            usize::from(their.count).saturating_sub(tallied)
         })
     }
 
-    fn tally_if_short(&self) -> Option<Tally> {
-        self.tally.filter(|_| self.sketch.cells() < ANNOUNCED_CELLS)
+    /// Adds this side's floods to a short sketch, for the guess that the peer has the same.
+    pub fn assume_same_floods(&mut self, view: &View) -> Result<()> {
+        if self.is_short() {
+            self.sketch.add(&crowds::sketch_of(view, &view.recent_floods()?)?);
+        }
+        Ok(())
+    }
+
+    fn is_short(&self) -> bool {
+        self.sketch.cells() < ANNOUNCED_CELLS
     }
 
     /// Guesses that the peer has revoked `their_news`, and lacks some of the last revocations to come before link-up.

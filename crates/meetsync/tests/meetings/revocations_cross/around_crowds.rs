@@ -162,7 +162,6 @@ fn news_on_both_sides_crosses_beside_floods_in_whatever_order_it_came() {
 }
 
 #[test]
-#[should_panic(expected = "reached at Some(2.0")] // Known issue: bug 9400.
 fn the_takers_second_sketch_does_not_hold_up_a_burst() {
     assert_news_crosses_in_any_order(&[(25, 0)]);
 }

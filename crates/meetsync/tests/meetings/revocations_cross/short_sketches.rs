@@ -9,7 +9,7 @@ use meetsync::store::sums::Sketch;
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::{both_ways, channel, meet};
-use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::network::count_held;
 
 use super::many_at_once::lose;
 
@@ -38,17 +38,8 @@ impl Scene {
         Self { net, known, revocations, crowd, floods }
     }
 
-    /// A device that has met nobody since it started, and so sends a whole sketch.
-    fn fresh(&self, team: usize, facts: &[&[Fact]]) -> Device {
-        self.net.device(&self.net.teams[team][3], &[&self.known[..], &facts.concat()].concat())
-    }
-
-    /// A device whose last peer had other revocations, so that it sends a short sketch.
     fn device(&self, team: usize, facts: &[&[Fact]]) -> Device {
-        let device = self.fresh(team, &[]);
-        meet(&device, &self.fresh(22, &[&self.crowd[..1]]));
-        give(&device, &facts.concat());
-        device
+        self.net.device(&self.net.teams[team][3], &[&self.known[..], &facts.concat()].concat())
     }
 
     /// The round trips until the second of the `pair` holds the `news`, and the bytes of the meeting, each in the worse
@@ -68,29 +59,17 @@ impl Scene {
     }
 }
 
-type Make = fn(&Scene, usize, &[&[Fact]]) -> Device;
-
 /// The carrier has the first flood, and got `later` of the `all` behind the `news`.
-fn cost_of(
-    scene: &Scene,
-    make: [Make; 2],
-    all: &[Fact],
-    news: &[Fact],
-    later: usize,
-    takers_junk: &[Fact],
-) -> (f64, u64) {
+fn cost_of(scene: &Scene, all: &[Fact], news: &[Fact], later: usize, takers_junk: &[Fact]) -> (f64, u64) {
     let shared = all.iter().filter(|it| !news.contains(it)).cloned().collect_vec();
     let (early, late) = shared.split_at(shared.len() - later);
     scene.cost(news, || {
         [
-            make[0](scene, 20, &[early, &scene.floods[0], news, late]),
-            make[1](scene, 21, &[early, late, takers_junk]),
+            scene.device(20, &[early, &scene.floods[0], news, late]),
+            scene.device(21, &[early, late, takers_junk]),
         ]
     })
 }
-
-const WHOLE: Make = Scene::fresh;
-const SHORT: Make = Scene::device;
 
 #[test]
 fn any_of_the_ten_latest_cross_in_the_first_flight_and_a_single_one_no_later_than_before() {
@@ -98,20 +77,77 @@ fn any_of_the_ten_latest_cross_in_the_first_flight_and_a_single_one_no_later_tha
     for (news, within) in [(39..40, 0.75), (30..40, 0.85), (32..35, 0.85)] {
         let (later, news) = (40 - news.end, &scene.revocations[news]);
         for junk in [&scene.floods[1][..], &[]] {
-            let (round_trips, _) = cost_of(&scene, [SHORT; 2], &scene.revocations, news, later, junk);
+            let (round_trips, _) = cost_of(&scene, &scene.revocations, news, later, junk);
             assert!(round_trips <= within, "{} behind {later} took {round_trips}", news.len());
         }
     }
 }
 
+/// The limits are what whole sketches took beside the same junk, which is what a calm day takes.
 #[test]
-fn between_devices_with_the_same_junk_a_burst_takes_no_longer_than_with_whole_sketches() {
+fn a_burst_takes_no_longer_beside_a_flood() {
     let scene = Scene::new(240);
-    for (count, later) in [(0, 0), (25, 6), (200, 6)] {
+    for (count, later, within, most_bytes) in [(0, 0, 0.0, 2500), (25, 6, 1.9, 6500), (200, 6, 4.17, 23_700)]
+    {
         let news = &scene.revocations[240 - count - later..240 - later];
-        let [whole, short] = [WHOLE, SHORT]
-            .map(|make| cost_of(&scene, [make; 2], &scene.revocations, news, later, &scene.floods[0]));
-        assert!(short.0 <= whole.0 && short.1 <= whole.1 + whole.1 / 50, "{count}: {short:?}, {whole:?}");
+        let [same, other] =
+            scene.floods.each_ref().map(|junk| cost_of(&scene, &scene.revocations, news, later, junk));
+        assert!(same.0.max(other.0) <= within && same.1 <= most_bytes, "{count}: {same:?}, {other:?}");
+    }
+}
+
+/// No filter covers them, and they are too many for the few cells to be peeled.
+#[test]
+fn old_revocations_cross_in_the_first_reply_whatever_junk_the_taker_has() {
+    let scene = Scene::new(300);
+    let [same, other] = &scene.floods;
+    for (count, within) in [(3, 1.75), (25, 2.0)] {
+        for junk in [&same[..], &same[..200], other, &[]] {
+            let (round_trips, _) =
+                cost_of(&scene, &scene.revocations, &scene.revocations[20..20 + count], 12, junk);
+            assert!(round_trips <= within, "{count} beside {} took {round_trips}", junk.len());
+        }
+    }
+}
+
+/// The taker holds too few keys of the flood to call it one, or none. Both have revocations that no announcement has.
+#[test]
+fn news_on_both_sides_crosses_whatever_each_side_calls_a_flood() {
+    let scene = Scene::new(100);
+    let (net, all) = (&scene.net, &scene.revocations);
+    let (ones, rest) = all.split_at(12);
+    let (others, rest) = rest.split_at(3);
+    let (early, late) = rest.split_at(rest.len() - 12);
+    let inside = [net.revoke(&net.teams[5][0], &net.teams[5][3])];
+    for junk in [0, 1, 4, 100] {
+        both_ways(|order| {
+            let carrier = scene.device(20, &[early, &inside, ones, late, &scene.floods[0]]);
+            let taker = scene.device(21, &[early, others, late, &scene.floods[0][..2 * junk]]);
+            let has_crossed = || {
+                count_held(&taker, ones) + count_held(&taker, &inside) + count_held(&carrier, others) == 16
+            };
+            let [dialer, listener] = order([&carrier, &taker]);
+            let meeting = net.meet_until(dialer, listener, 5.0, has_crossed);
+            meeting.assert_both(Outcome::Complete).assert_reached_within(3.2);
+        });
+    }
+}
+
+/// The taker has not seen the flood, which is small enough for the counts to be close.
+#[test]
+fn a_real_device_in_the_flooded_team_crosses_in_the_first_reply_although_the_sketch_leaves_it_out() {
+    let scene = Scene::new(40);
+    let (net, (early, late)) = (&scene.net, scene.revocations.split_at(28));
+    let inside = [net.revoke(&net.teams[5][0], &net.teams[5][3])];
+    for (carriers, takers) in [(20, 0), (300, 0), (300, 100), (300, 300)] {
+        let junk = |keys: usize| &scene.floods[0][..2 * keys];
+        let (round_trips, _) = scene.cost(&inside, || {
+            [
+                scene.device(20, &[early, &inside, late, junk(carriers)]),
+                scene.device(21, &[early, late, junk(takers)]),
+            ]
+        });
+        assert!(round_trips <= 1.75, "beside {carriers} and {takers} it took {round_trips}");
     }
 }
 
@@ -147,39 +183,15 @@ fn announcement_of(scene: &Scene, device: &Device) -> (Announcement, usize) {
     (announcement, opening.len())
 }
 
-/// A meeting in which the peer announces revocations as release 0.2.0 does, with no tally.
-fn meet_earlier_release(scene: &Scene, device: &Device) {
-    let cells = vec![1; 44 * Sketch::CELL_BYTES].into();
-    let said = Announcement { latest: Default::default(), count: 1, cells, tally: None };
-    let mut peer = channel(&scene.net.teams[3][3], [1; 32], Side::Listener, [2; 32]);
-    let mut session = device.meet(Side::Dialer).unwrap();
-    peer.read(&session.transmit().unwrap(), &mut Vec::new()).unwrap();
-    session.receive(&peer.write([Message::Announcement(said)].into_iter()).unwrap());
-    while session.transmit().is_some() {}
-}
-
 #[test]
-fn the_sketch_is_short_only_after_a_peer_of_this_release_that_had_other_revocations_and_its_size_never_changes()
- {
+fn the_sketch_is_short_only_beside_a_flood_and_its_size_never_changes() {
     let scene = Scene::new(40);
-    let facts = [&scene.revocations[..], &scene.floods[0]];
-    let device = scene.fresh(20, &facts);
-    let (_, usual_bytes) = announcement_of(&scene, &scene.fresh(20, &[]));
-    let is_short = || {
-        let (announcement, bytes) = announcement_of(&scene, &device);
+    let (_, usual_bytes) = announcement_of(&scene, &scene.device(20, &[]));
+    for junk in [&[], &scene.floods[0][..]] {
+        let (announcement, bytes) = announcement_of(&scene, &scene.device(20, &[&scene.revocations, junk]));
         assert_eq!((bytes, announcement.cells.len()), (usual_bytes, 44 * Sketch::CELL_BYTES));
-        announcement.revocations().len() > announcement.latest.len()
-    };
-    assert!(!is_short());
-    let peer = scene.fresh(21, &[]);
-    meet(&device, &peer);
-    assert!(is_short());
-    meet(&device, &peer);
-    assert!(!is_short(), "the two were equal");
-    meet(&scene.fresh(22, &[]), &device);
-    assert!(is_short());
-    meet_earlier_release(&scene, &device);
-    assert!(!is_short());
+        assert_eq!(announcement.revocations().len() > announcement.latest.len(), !junk.is_empty());
+    }
 }
 
 #[test]
@@ -188,16 +200,18 @@ fn a_device_that_has_not_seen_the_flood_gets_what_did_not_come_last_in_the_first
     // The second is what a device counts fewer by, which must not wait for the others.
     for (news, within) in [(25..28, 2.0), (28..40, 1.75)] {
         let (later, news) = (40 - news.end, &scene.revocations[news]);
-        let (round_trips, _) = cost_of(&scene, [WHOLE; 2], &scene.revocations, news, later, &[]);
+        let (round_trips, _) = cost_of(&scene, &scene.revocations, news, later, &[]);
         assert!(round_trips <= within, "{} behind {later} took {round_trips}", news.len());
     }
 }
 
 #[test]
 fn a_partial_device_is_pushed_only_as_many_as_it_counts_fewer() {
-    let scene = Scene::new(40);
-    let carrier = scene.fresh(20, &[&scene.revocations, &scene.floods[0]]);
-    let (calm, _) = announcement_of(&scene, &scene.fresh(21, &[&scene.revocations[..34]]));
+    let scene = Scene::new(44);
+    let carrier = scene.device(20, &[&scene.revocations, &scene.floods[0]]);
+    let (mut calm, _) = announcement_of(&scene, &scene.device(21, &[&scene.revocations[..32]]));
+    // A sketch that can be solved would show what it lacks.
+    calm.cells = vec![1; calm.cells.len()].into();
     let pushed_bytes = |features| {
         let offer = Offer { features: Offer::default().features | features, ..Offer::default() };
         let mut peer = channel(&scene.net.teams[3][3], [1; 32], Side::Listener, [2; 32]).offering(offer);
@@ -207,12 +221,12 @@ fn a_partial_device_is_pushed_only_as_many_as_it_counts_fewer() {
         peer.read(&session.transmit().unwrap(), &mut heard).unwrap();
         heard.iter().map(|it| if let Message::Latest(packed) = it { packed.len() } else { 0 }).sum::<usize>()
     };
-    // Four of the six that it lacks are announced, and a whole device gets the most that is pushed.
+    // Ten of the twelve that it lacks are announced, and a whole device gets the most that is pushed.
     assert_eq!([Offer::PARTIAL, 0].map(|features| pushed_bytes(features) / 70), [2, 32]);
 }
 
 #[test]
-#[ignore = "prints the figures of journal/decisions/the-second-flight.md"]
+#[ignore = "prints the figures of journal/decisions/solving-the-short-sketch.md"]
 fn table() {
     let scene = Scene::new(300);
     let (all, plain) = (&[&scene.crowd[..], &scene.revocations].concat(), &scene.revocations);
@@ -241,15 +255,10 @@ fn table() {
         ]
     });
     for (name, news, later) in cases.map(|(count, later)| latest(count, later)).into_iter().chain(others) {
-        let cost = |make, all, junk| cost_of(&scene, make, all, news, later, junk);
-        let equal =
-            [[WHOLE, WHOLE], [SHORT, WHOLE], [SHORT, SHORT]].map(|it| cost(it, all, &scene.floods[0]));
-        let other = [WHOLE, SHORT].map(|it| cost([it; 2], all, &scene.floods[1]).0);
+        let cost = |all, junk| cost_of(&scene, all, news, later, junk);
+        let [equal, other] = scene.floods.each_ref().map(|junk| cost(all, junk));
         // The crowd alone would be a flood.
-        let calm = news
-            .iter()
-            .all(|it| plain.contains(it))
-            .then(|| [WHOLE, SHORT].map(|it| cost([it; 2], plain, &[]).0));
-        eprintln!("{name:24} equal junk {equal:.2?}, other junk {other:.2?}, none {calm:.2?}");
+        let calm = news.iter().all(|it| plain.contains(it)).then(|| cost(plain, &[]).0);
+        eprintln!("{name:24} equal junk {equal:.2?}, other junk {:.2}, none {calm:.2?}", other.0);
     }
 }
