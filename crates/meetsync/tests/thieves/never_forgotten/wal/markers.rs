@@ -210,3 +210,24 @@ fn without_any_new_file_a_flood_stops_only_its_thiefs_subtree_and_hides_no_other
     let answers = scene.answers(&scene.start_on(scene.own_disks()), &history, &keys);
     assert_eq!(answers, [false, true, true, true].map(Some));
 }
+
+#[test]
+#[should_panic(expected = "it ends an honest member's connection")] // Known issue: bug 11022.
+fn a_stand_in_ends_no_honest_connection_once_all_its_revocations_have_come() {
+    let scene = Scene::new();
+    let (net, team) = (&scene.net, &scene.net.teams[2]);
+    let lost = Vec::from_iter((0..16).map(|_| net.enroll(&team[0], Role::Device)));
+    let history = Vec::from_iter(lost.iter().map(Member::enrollment));
+    let revocations = Vec::from_iter(lost.iter().map(|key| net.revoke(&team[0], key)));
+    drop(scene.tablet(&history));
+    let tablet = scene.start_on(scene.disks.clone().map(|disk| Arc::new(NoNewFiles(disk)) as _));
+    (0..2).for_each(|folder| scene.take_no_write(folder));
+    scene.flood(&tablet, &revocations);
+    drop(tablet);
+
+    scene.disks.iter().for_each(FaultyDisk::stop_failing);
+    let tablet = scene.start_on(scene.own_disks());
+    give(&tablet, &revocations);
+    scene.make_room(&tablet);
+    assert!(!tablet.must_disconnect(&team[3].key()).unwrap(), "it ends an honest member's connection");
+}
