@@ -909,7 +909,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8902](bug-8902-a-full-subtree-stops-teams-with-many-admins.md) | A subtree that is full at the witness stopped every team with over 256 admins | fixed |
 | [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
 | [9000](bug-9000-a-partial-device-fetches-from-a-full-subtree.md) | A partial device fetches other scopes' revoked subkeys from a full subtree | fixed |
-| [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | open (stall) |
+| [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | fixed. |
 | [9600](bug-9600-a-worker-drops-facts-and-answers-go-on.md) | A worker dropped facts unread, and old agreements went on answering | fixed |
 | [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
@@ -941,20 +941,20 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11010](bug-11010-a-killed-late-copy-lets-a-removed-member-in.md) | A kill during `handover recover` let a removed member in | fixed. |
 | [11011](bug-11011-a-restored-admin-undoes-her-own-removal.md) | After a restore, `handover recover` undid the admin's own removal | fixed. |
 | [11012](bug-11012-a-busy-store-takes-itself-for-an-old-copy.md) | Beside a failing second disk, a busy store believed that it had lost facts | fixed. |
-| [11013](bug-11013-a-removal-that-a-full-subtree-declined-is-given-up.md) | A removal that a full subtree has declined is given up after a period | open (wrong yes) |
+| [11013](bug-11013-a-removal-that-a-full-subtree-declined-is-given-up.md) | A removal that a full subtree has declined is given up after a period | fixed. |
 | [11014](bug-11014-every-device-of-a-lab-fleet-has-a-gap.md) | Every device of a lab's fleet began with a gap | fixed. |
-| [11015](bug-11015-phones-allow-removed-members-behind-an-old-depot.md) | Upgraded phones allow removed members behind a depot of 0.3.0 | open (wrong yes) |
-| [11016](bug-11016-phones-allow-where-only-the-depot-cannot-list.md) | A phone allows removed members where only the depot cannot list the teams | open (wrong yes) |
-| [11017](bug-11017-a-handover-that-comes-with-the-revocation.md) | A handover that comes with the revocation ends the wait for a whole witness | open (wrong yes) |
-| [11018](bug-11018-a-raised-region-stays-refused-for-a-period.md) | A raised region stays refused for a period | open (stall) |
+| [11015](bug-11015-phones-allow-removed-members-behind-an-old-depot.md) | Upgraded phones allow removed members behind a depot of 0.3.0 | fixed. |
+| [11016](bug-11016-phones-allow-where-only-the-depot-cannot-list.md) | A phone allows removed members where only the depot cannot list the teams | fixed. |
+| [11017](bug-11017-a-handover-that-comes-with-the-revocation.md) | A handover that comes with the revocation ends the wait for a whole witness | fixed. |
+| [11018](bug-11018-a-raised-region-stays-refused-for-a-period.md) | A raised region stays refused for a period | fixed. |
 | [11019](bug-11019-recipients-on-a-new-or-compacted-phone.md) | `recipients` refuses a kept team on a new or compacted phone | open (stall) |
 | [11020](bug-11020-a-deleted-ballast-grows-back-at-once.md) | A deleted ballast grows back into the last free block | fixed. |
-| [11021](bug-11021-a-thawed-disk-says-yes-before-the-revocation.md) | A device says yes at the thaw of its disk, before it has read the revocation | open (wrong yes) |
+| [11021](bug-11021-a-thawed-disk-says-yes-before-the-revocation.md) | A device says yes at the thaw of its disk, before it has read the revocation | fixed. |
 | [11022](bug-11022-a-stand-in-marker-treats-an-admin-as-revoked.md) | A stand-in marker treats an honest admin as revoked | open (wrong answer) |
 | [11023](bug-11023-a-start-of-the-previous-release-ends-a-quiet-wait.md) | One start of release 0.3.0 ends the wait for a lost roster | open (wrong yes) |
-| [11024](bug-11024-a-provisioning-on-failing-disks-opens-the-gap.md) | A provisioning during which both disks fail leaves the gap open | open (stop) |
+| [11024](bug-11024-a-provisioning-on-failing-disks-opens-the-gap.md) | A provisioning during which both disks fail leaves the gap open | fixed. |
 | [11025](bug-11025-a-handover-keeps-a-quiet-wait-alive.md) | A handover keeps the wait for a lost roster alive | fixed. |
-| [11026](bug-11026-a-refusal-names-a-declined-revocation.md) | A refusal names a declined revocation that the judge cannot explain | open (cost) |
+| [11026](bug-11026-a-refusal-names-a-declined-revocation.md) | A refusal names a declined revocation that the judge cannot explain | fixed. |
 | [11100](bug-11100-a-failed-read-drops-a-removal.md) | A failed read dropped a verified removal without a trace | fixed. |
 | [11101](bug-11101-an-unsaved-list-is-forgotten.md) | A restart forgot a removal that a full disk had declined in an import | fixed. |
 | [11102](bug-11102-a-gap-whose-cure-does-not-work.md) | The gap outlasted its cure after a restart, or after an import of several parts | fixed. |
@@ -982,7 +982,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11212](bug-11212-a-move-keeps-one-file-of-names.md) | A move of the second copy keeps only one folder's names of rosters | fixed. |
 | [11213](bug-11213-abandon-folder-leaves-no-second-copy.md) | `abandon-folder` leaves the device with no second copy | fixed. |
 | [11214](bug-11214-root-fills-an-ext4.md) | If a program of root fills an ext4, the ballast makes no room | open (stall) |
-| [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses revocations unnoticed | open (wrong yes) |
+| [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses facts unnoticed | open (wrong yes) |
 | [11300](bug-11300-a-finished-meeting-leaves-heads-behind.md) | A finished meeting leaves heads behind | fixed. |
 | [11301](bug-11301-honest-teams-wait-behind-a-thiefs-page.md) | Honest teams wait behind a thief's page of heads | fixed. |
 | [11302](bug-11302-phones-vouch-where-heads-passed-them-by.md) | Phones vouch where heads have passed them by | fixed. |
@@ -1040,7 +1040,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11804](bug-11804-a-deputy-fills-her-allowance.md) | `deputy accept` filled the deputy's allowance, and stopped the answers about the region | fixed. |
 | [11805](bug-11805-recipients-beside-a-cut-off-member.md) | `recipients` was refused on a phone once a listed member was cut off | fixed. |
 | [11806](bug-11806-the-iroh-example-holds-back-records-from-a-clock-ahead.md) | The iroh example holds back the records of a device whose clock is ahead | open (stall) |
-| [11807](bug-11807-a-leavers-revocation-ends-a-wait.md) | A leaver's revocation ends the wait for revocations in a full subtree below her | open (wrong yes) |
+| [11807](bug-11807-a-leavers-revocation-ends-a-wait.md) | A leaver's revocation ends the wait for revocations in a full subtree below her | fixed. |
 | [11808](bug-11808-a-report-is-forgotten-with-its-chain.md) | The report of a revoked key was forgotten once its chain was cut off | fixed. |
 | [11900](bug-11900-a-request-panics-without-a-thread.md) | A request to an idle daemon panics if no thread can be started | open (stall) |
 | [11901](bug-11901-an-audit-panics-without-a-thread.md) | An audit panics if no thread can be started | open (cost) |
@@ -1055,13 +1055,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
 | [11911](bug-11911-full-thieves-cut-a-short-meeting.md) | Beside thieves who have filled their allowances, a few short meetings are cut | open (stall) |
 | [11912](bug-11912-a-sample-hides-a-held-back-removal.md) | A peer can hold back a removal from a full subtree unnoticed | open (wrong yes) |
-| [11913](bug-11913-awaited-revocations-are-lost-with-their-list.md) | Awaited revocations are forgotten if their list is lost | open (wrong yes) |
+| [11913](bug-11913-awaited-revocations-are-lost-with-their-list.md) | Awaited revocations are forgotten if their list is lost | fixed. |
 | [11914](bug-11914-a-revoked-signers-revocation-is-not-listed.md) | `list revocations` leaves out a revoked signer's revocation of an unknown key | open (cost) |
 | [11915](bug-11915-reach-forgets-after-a-repair.md) | `reach` can still forget meetings | open (cost) |
 | [11916](bug-11916-a-snapshot-leaves-little-ballast.md) | Beside a snapshot, the ballast gives only 4 MiB | open (stall) |
 | [11917](bug-11917-hear-datagram-joins-no-pieces.md) | `hear_datagram` of the library and the bindings joins no pieces | open (stall) |
 | [11918](bug-11918-following-checks-no-room.md) | Devices that follow a deputy check no room | open (stall) |
-| [11919](bug-11919-a-phone-awaits-a-replaced-roster.md) | A phone awaits a roster that it had no room for, although a higher one has come | open (stall) |
+| [11919](bug-11919-a-phone-awaits-a-replaced-roster.md) | A phone awaits a roster that it had no room for, although a higher one has come | fixed. |
 | [12000](bug-12000-a-wait-for-held-back-rosters-stopped-every-root.md) | A wait for held-back rosters could stop the teams below every root | fixed. |
 | [12100](bug-12100-a-second-enroll-lists-a-removed-device.md) | A second `enroll` listed a device that an admin had left out | fixed. |
 | [12101](bug-12101-a-named-version-collides-with-a-lost-roster.md) | `roster sign --version` asked nothing about a roster that was known to be lost | fixed. |
@@ -1070,5 +1070,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12104](bug-12104-revoke-all-hides-a-second-change.md) | `revoke-all` did not tell of a second change | fixed. |
 | [12105](bug-12105-made-up-teams-hide-cut-off-teams.md) | A stolen admin's made-up teams hid cut-off teams from `fleet` | fixed. |
 | [12106](bug-12106-list-devices-reads-every-team.md) | `list devices --scope` reads the teams of every region | open (cost) |
+| [12400](bug-12400-a-witness-that-lacks-what-a-cut-list-held-back.md) | A later witness lacks the removal that a peer could not list | open (wrong yes) |
+| [12450](bug-12450-a-lost-list-misses-a-subtree-that-has-room.md) | A lost list of awaited revocations, after a subtree has got room without a raise | open (wrong yes) |
+| [12452](bug-12452-a-wait-ends-with-its-carrier.md) | After a handover, a wait for revocations ends if its carrier is gone too | open (wrong yes) |
+| [12550](bug-12550-short-meetings-bring-nothing-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | fixed. |
 
 <!-- to here -->
