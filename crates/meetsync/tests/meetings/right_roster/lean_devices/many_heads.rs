@@ -249,7 +249,13 @@ fn callers_at_the_same_time_share_one_list_of_heads() {
         let (depot, gate) = (&depot, &Barrier::new(phones.len()));
         std::thread::scope(|scope| {
             let call = |phone| scope.spawn(move || (gate.wait(), reads_of_depot(phone, depot)).1);
-            Vec::from_iter(phones.iter().map(call)).into_iter().map(|it| it.join().unwrap()).sum::<u64>()
+            let calls = Vec::from_iter(phones.iter().map(call));
+            // A turn ends only as the clock goes on. Otherwise those who wait for the list would keep theirs from its maker.
+            while !calls.iter().all(|call| call.is_finished()) {
+                std::thread::sleep(Duration::from_millis(50));
+                net.clock.advance(Duration::from_millis(1));
+            }
+            calls.into_iter().map(|it| it.join().unwrap()).sum::<u64>()
         })
     };
     let (all, one) = (reads_with(&phones), reads_with(&phones[..1]));
