@@ -104,6 +104,11 @@ impl ReceivedRun {
         self.is_awaited |= self.messages > 0;
     }
 
+    /// Whether nothing has asked for those facts so far.
+    pub fn may_wait(&self) -> bool {
+        !self.is_awaited
+    }
+
     /// None of them waits any more.
     pub fn forget(&mut self) {
         *self = Self { is_open: self.is_open, ..Self::default() };

@@ -8,10 +8,10 @@ use meetsync::device::Worker;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Job;
 use meetsync::{Device, Outcome, Report, Session};
-use meetsync_testkit::Network;
 use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::radio::{Radio, Speed};
+use meetsync_testkit::{Member, Network};
 
 const LONGEST_RUN: Duration = Duration::from_millis(400);
 const WEAK: Speed =
@@ -218,6 +218,44 @@ fn those_of_other_teams_wait_for_one_run_at_most() {
     }
 }
 
+/// The enrollment and the revocation of each.
+fn revoked_devices(net: &Network, admin: &Member, count: usize) -> Vec<[Fact; 2]> {
+    let devices = (0..count).map(|_| net.enroll(admin, Role::Device));
+    devices.map(|device| [device.enrollment(), net.revoke(admin, &device)]).collect()
+}
+
+#[test]
+fn the_revocations_of_keys_that_are_new_to_the_taker_share_commits() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (junk, (giver, taker)) = (revoked_devices(&net, &net.teams[2][0], 600).concat(), net.pair(&[]));
+        give(&giver, &junk);
+        let mut call = Call::new(&net, order([&giver, &taker]), Speed::STANDARD, true);
+        call.run_until(Duration::MAX);
+        assert_eq!(count_held(&taker, &junk), junk.len());
+        assert!(call.commits <= 16, "{} commits", call.commits);
+    });
+}
+
+/// The giver was far behind, so it has got each revocation right behind its enrollment, and takes the keys for new ones.
+#[test]
+fn those_of_keys_that_the_taker_trusts_wait_for_no_run_whatever_the_giver_guesses() {
+    for ((lost, junk), giver_dials) in [(600, 0), (300, 300)].into_iter().cartesian_product([true, false]) {
+        let [with, without] = [true, false].map(|has_workers| {
+            let net = Network::new();
+            let (admin, (giver, taker)) = (&net.teams[2][0], net.pair(&[]));
+            let (junk, lost) = (revoked_devices(&net, admin, junk), revoked_devices(&net, admin, lost));
+            give(&giver, &junk.iter().interleave(&lost).flatten().cloned().collect_vec());
+            let (enrollments, revocations): (Vec<_>, Vec<_>) = lost.into_iter().map(<(_, _)>::from).unzip();
+            give(&taker, &enrollments);
+            let both = if giver_dials { [&giver, &taker] } else { [&taker, &giver] };
+            Call::new(&net, both, Speed::STANDARD, has_workers).times_of(&taker, &revocations)
+        });
+        let delay = with.iter().zip(&without).map(|(with, without)| with.saturating_sub(*without)).max();
+        assert!(delay <= Some(Speed::STANDARD.round_trip), "{lost} beside {junk}: {delay:?} later");
+    }
+}
+
 /// Cuts a meeting by `end` in the middle of a run, and compares what the taker then holds with a taker that has no runs.
 fn assert_nothing_is_lost(end: impl Fn(Call)) {
     both_ways(|order| {
@@ -251,7 +289,7 @@ fn a_run_whose_link_falls_silent_is_committed_in_time() {
 fn no_answer_comes_ahead_of_a_removal_that_waits_in_a_run_wherever_the_meeting_is_killed() {
     let net = Network::new();
     let first = Vec::from_iter(net.teams.iter().map(|team| net.roster(&team[0], 1, team)));
-    let removal = |team: &Vec<meetsync_testkit::Member>| net.roster(&team[0], 1 << 50, &team[..5]);
+    let removal = |team: &Vec<Member>| net.roster(&team[0], 1 << 50, &team[..5]);
     let news = [0..12, 12..24].map(|teams| {
         [net.filler_in(teams.clone(), 250), net.teams[teams].iter().map(removal).collect()].concat()
     });
