@@ -168,7 +168,8 @@ impl UnmarkedSearch {
             return Ok(Vec::new());
         };
         for slot in slots {
-            if !fallen.iter().any(|wider| wider.holds(&slot)) {
+            // A marker lies beside an enrollment, and most of a flood's keys have signed nothing.
+            if !fallen.iter().any(|wider| wider.holds(&slot)) && view.has_ever_had_items(&slot)? {
                 self.marks
                     .extend([Tier::RevokedMembers, Tier::RevokedSubkeys].map(|tier| tier.subtree(&slot)));
             }
