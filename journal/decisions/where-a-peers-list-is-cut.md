@@ -9,7 +9,7 @@
 | Add the peer's subtrees to those in which the phone is behind | Any phone that has not met the depot would cure that at once, so three phones bring the wrong yes back. It would also outlast a liar's revocation |
 | Believe the peer only if the phone's own list overflows | Samples are given up after 8 KB with nothing new, and the phone may know the flooder's revocation first. A liar would pose as 0.2.0 instead |
 | Work out the peer's walk from the phone's facts | It needs the walk of 0.3.0, and the facts that the phone has declined |
-| One wait for all peers, as before | A liar's subtrees would join an honest depot's, whose meetings renew them. So there are up to eight, and the closest peers merge |
+| One wait for all peers, as before | A liar's subtrees would join an honest depot's, whose meetings renew them. So there are up to eight, and [the closest merge](../bugs/bug-12401-a-thiefs-wait-outlasts-her-revocation.md) |
 | No new message | An index also names where its sender is only behind or waits, so waits would spread from phone to phone. `Cut` tells the two apart, and is sent only if they differ |
 
 **A wrong guess.** The first version kept the wait where the phone's own list turned out to be cut too. That made the cure depend on whether the phone had met the depot before its own list overflowed, and an existing test showed the further refusals. Being behind now takes over there.

@@ -45,8 +45,7 @@ impl Uncompared {
         }
         waits.retain(|wait| !heads.includes(&wait.heads));
         waits.push(Wait { heads, since: now });
-        // One thief's many keys then share a place, and her revocation still ends her part.
-        let closeness = |&[a, b]: &[usize; 2]| waits[a].heads.peers.shared_with(&waits[b].heads.peers).len();
+        let closeness = |&[a, b]: &[usize; 2]| closeness(&waits[a].heads, &waits[b].heads);
         let pairs = (0..waits.len()).array_combinations();
         if let Some([a, b]) = pairs.max_by_key(closeness).filter(|_| waits.len() > caps.uncompared_peers) {
             let Wait { heads, since } = waits.remove(b);
@@ -130,4 +129,13 @@ impl Uncompared {
             !wait.heads.subtrees.is_empty() && agreement.as_of.saturating_sub(wait.since) < period
         });
     }
+}
+
+/// The closest two waits merge when there are too many. A thief's subtrees must not pass to honest peers, or her revocation
+/// would not end them. So those go first that are about the same subtrees, and then those whose peers, or whose subtrees,
+/// lie deepest below one key: she can fill the list in either way.
+fn closeness(a: &UncomparedHeads, b: &UncomparedHeads) -> (bool, usize) {
+    let around = a.subtrees.iter().chain(b.subtrees.iter()).cloned().reduce(|a, b| a.shared_with(&b));
+    let depth = a.peers.shared_with(&b.peers).len().max(around.map_or(0, |it| it.len()));
+    (a.has_subtrees_of(b) && b.has_subtrees_of(a), depth)
 }

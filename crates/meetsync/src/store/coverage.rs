@@ -45,7 +45,11 @@ impl UncomparedHeads {
     }
 
     pub(crate) fn includes(&self, other: &Self) -> bool {
-        self.peers == other.peers && other.subtrees.iter().all(|subtree| self.subtrees.holds(subtree))
+        self.peers == other.peers && self.has_subtrees_of(other)
+    }
+
+    pub(crate) fn has_subtrees_of(&self, other: &Self) -> bool {
+        other.subtrees.iter().all(|subtree| self.subtrees.holds(subtree))
     }
 }
 

@@ -157,3 +157,22 @@ fn the_removal_counts_even_if_the_next_whole_witness_lacks_it() {
     [&scene.depot, &scene.whole].iter().for_each(|peer| scene.meet([&phone.device, peer]));
     assert_ne!(phone.version(scene.admin()), Some(1), "the earlier roster answers");
 }
+
+/// Honest peers fill the list of waits because of one team, and one of them is the thief's teammate.
+#[test]
+fn a_thiefs_wait_joins_no_honest_peers_and_so_ends_with_her_revocation() {
+    let scene = Scene::new(false);
+    let (net, [phone, other]) = (&scene.net, &scene.phones);
+    let flood = further_teams(scene.admin(), 400);
+    for team in &net.teams[5..5 + settings().caps.uncompared_peers] {
+        let peer = net.device_with(&team[1], &flood, listing(256, settings()));
+        scene.meet([&phone.device, &peer]);
+    }
+    let (thief, asked) = (&net.teams[5][4], &net.teams[2][0]);
+    assert_eq!(phone.version(asked), Some(1));
+    scene.meet([&phone.device, &net.device_with(thief, &[], listing(1, settings()))]);
+    assert_eq!(phone.version(asked), None);
+    give(&other.device, &[net.revoke(&net.teams[5][0], thief)]);
+    scene.meet([&phone.device, &other.device]);
+    assert_eq!([scene.admin(), asked].map(|it| phone.version(it)), [None, Some(1)]);
+}
