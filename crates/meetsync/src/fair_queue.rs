@@ -717,9 +717,11 @@ mod tests {
         };
         assert_eq!(memory_bytes(1, 100, 50) - memory_bytes(1, 100, 0), 100 * 50);
         assert_eq!(memory_bytes(1, 200, 0) - memory_bytes(1, 100, 0), 100 * 2 * size_of::<Item>());
-        // A key's node, its leaf with the first block of a set, and two places in each of its sponsor's lists.
-        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 2 * (16 + 16);
+        // A key's node, its leaf, and two places in each of its sponsor's lists.
+        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 2 * (16 + 16);
         assert_eq!(memory_bytes(200, 1, 0) - memory_bytes(100, 1, 0), 100 * each_key);
+        // A second piece of work takes the first block of a set.
+        assert_eq!(memory_bytes(100, 2, 0) - memory_bytes(100, 1, 0), 100 * 12 * size_of::<Item>());
     }
 
     #[test]
