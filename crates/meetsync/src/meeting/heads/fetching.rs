@@ -343,6 +343,12 @@ impl Fetching {
         !self.unlisted.iter().all(|subtree| own.holds(subtree))
     }
 
+    /// Once it is done: the unlisted subtrees in which it has given up pages that differ.
+    pub fn given_up(&self) -> Vec<Subtree> {
+        let pages = Spans::from_iter(self.unasked.iter().map(|page| self.pages[usize::from(*page)].clone()));
+        self.unlisted.iter().filter(|subtree| pages.overlaps(&Tier::Rest.subtree(subtree))).cloned().collect()
+    }
+
     pub fn remainder(&self) -> Remainder {
         let (mut open, mut pages) = (Spans::from_iter(self.known.gaps(&Tier::Rest.span())), BTreeSet::new());
         for (team, heads) in &self.awaited {

@@ -370,7 +370,13 @@ impl Heads {
         // A walk takes time, and no head has passed this device by unless the peer has left it out.
         let is_due = fetching.is_any_unlisted_beyond(&offering.unlisted);
         let all = is_due.then(|| host.ledger.trust()?.all_heads(&host.pause())).transpose()?;
-        self.is_note_unsaved = !behind::note(host, all.as_ref().map(|all| &all.list))?;
+        let list = all.as_ref().map(|all| &all.list);
+        self.is_note_unsaved = !behind::note(host, list)?;
+        if is_due {
+            // Pages that were given up have crossed no more than those that were never offered.
+            let missed = [self.cut_at_peer.as_deref().unwrap_or_default(), &fetching.given_up()].concat();
+            self.cut_at_peer = behind::cut_beyond(host, &missed, &own_unlisted(host, list)?);
+        }
         Ok(())
     }
 

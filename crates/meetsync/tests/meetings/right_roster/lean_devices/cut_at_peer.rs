@@ -6,7 +6,7 @@ use meetsync::fact::Role;
 use meetsync::{Device, Staleness};
 use meetsync_testkit::link::{both_ways, meet, sessions};
 use meetsync_testkit::network::{give, settings};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{Member, Network, scope};
 
 use super::behind_on_heads::{Phone, further_teams, listing};
 use crate::same_facts::partial_devices::{keeping, reconcile};
@@ -175,4 +175,25 @@ fn a_thiefs_wait_joins_no_honest_peers_and_so_ends_with_her_revocation() {
     give(&other.device, &[net.revoke(&net.teams[5][0], thief)]);
     scene.meet([&phone.device, &other.device]);
     assert_eq!([scene.admin(), asked].map(|it| phone.version(it)), [None, Some(1)]);
+}
+
+/// The peer lists all that it has there, but is no witness for it, and its first pages have nothing new.
+#[test]
+fn a_phone_that_gives_up_a_peers_pages_refuses_there_too() {
+    both_ways(|order| {
+        let scene = Scene::new(false);
+        let mut paged = keeping(&["r0"]);
+        (paged.caps.heads_per_page, paged.caps.head_sketch_cells, paged.caps.named_removals) = (8, 0, 0);
+        (paged.caps.last_turn_within_share, paged.caps.first_list_bytes) = (0, 0);
+        let [peer, phone] = [3, 4].map(|place| Phone::join(&scene.net, place, paged.clone(), &scene.whole));
+        scene.meet([&peer.device, &scene.depot]);
+        let roster = |team, version| scene.admin().roster(&format!("r1/t1/{team}"), version, &[]);
+        phone.device.add_facts(&Vec::from_iter((0..400).map(|team| roster(team, 2)))).unwrap();
+        peer.device.add_facts(&[roster(99, 3)]).unwrap();
+        let version = || phone.device.roster(&scope("r1/t1/99")).map(|it| it.unwrap().version).ok();
+        assert_eq!(version(), Some(2));
+        scene.meet(order([&phone.device, &peer.device]));
+        assert_ne!(version(), Some(2));
+        assert_eq!(phone.version(&scene.net.teams[2][0]), Some(1));
+    });
 }
