@@ -96,12 +96,16 @@ impl Copies {
         let mut held = None;
         for marked in self.seen.iter_mut().map(|reading| std::mem::take(&mut reading.marked)) {
             self.label.loss.is_alarm |= marked.is_alarm;
-            self.label.loss.is_uncopied |= marked.has_missed_some;
+            if marked.records.is_empty() && marked.last_missed.is_empty() {
+                continue;
+            }
+            let held: &HashSet<Name> = held.get_or_insert_with(|| {
+                let judged = contents.of_kind(REVOCATIONS).filter(|it| !it.is_unjudged());
+                judged.filter_map(|it| revoked_name(&it.revocation()?)).collect()
+            });
+            // A file that has the last of those has the earlier ones too.
+            self.label.loss.is_uncopied |= marked.last_missed.iter().any(|name| !held.contains(name));
             for record in marked.records {
-                let held: &HashSet<Name> = held.get_or_insert_with(|| {
-                    let judged = contents.of_kind(REVOCATIONS).filter(|it| !it.is_unjudged());
-                    judged.filter_map(|it| revoked_name(&it.revocation()?)).collect()
-                });
                 let names = record.names().iter().filter(|name| !held.contains(*name)).copied().collect_vec();
                 records_of(&names, record.origin).for_each(|record| contents.push(record));
             }

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
+use hex::FromHex;
 use itertools::Itertools;
 
 use super::unstored_revocations::revoked_name;
@@ -22,7 +23,7 @@ const MOST_MARKERS: usize = 256;
 const JUDGED: &str = "-j";
 const UNJUDGED: &str = "-u";
 const ALARM: &str = "-alarm";
-/// The folder has missed revocations that only the store's folder has.
+/// The folder has missed revocations that only the store's folder has. The name of the last of them follows.
 const MISSED: &str = "-missed";
 
 /// The markers in one folder.
@@ -46,7 +47,7 @@ pub(super) struct Markers {
 pub(super) struct Marked {
     pub records: Vec<WalRecord>,
     pub is_alarm: bool,
-    pub has_missed_some: bool,
+    pub last_missed: Vec<Name>,
 }
 
 impl Markers {
@@ -64,8 +65,8 @@ impl Markers {
                 marked.records.push(record);
             } else if rest == ALARM {
                 marked.is_alarm = true;
-            } else if rest == MISSED {
-                marked.has_missed_some = true;
+            } else if let Some(name) = rest.strip_prefix(MISSED).and_then(|it| Name::from_hex(it).ok()) {
+                marked.last_missed.push(name);
             } else {
                 continue;
             }
@@ -143,10 +144,16 @@ impl Markers {
     /// Notes that the folder has missed revocations, and has no room for their names. If the disk makes no new file,
     /// the marker takes the file `spare`.
     pub fn write_missed(&mut self, spare: &str) -> io::Result<()> {
-        let new = self.marker(MISSED, &[]);
+        let Some((last, _)) = self.names.iter().rfind(|(_, is_judged)| *is_judged) else { return Ok(()) };
+        let (new, any) = (self.marker(MISSED, &[*last]), self.marker(MISSED, &[]));
         if !self.present.contains(&new) {
-            self.disk.create(&new).map(drop).or_else(|_| self.disk.rename(spare, &new))?;
-            self.present.push(new);
+            match self.present.iter_mut().find(|old| old.starts_with(&any)) {
+                Some(old) => self.disk.rename(old, &new).map(|()| *old = new)?,
+                None => {
+                    self.disk.create(&new).map(drop).or_else(|_| self.disk.rename(spare, &new))?;
+                    self.present.push(new);
+                }
+            }
         }
         self.disk.sync_names()
     }

@@ -174,6 +174,27 @@ fn that_costs_no_answer_unless_the_store_is_wiped_before_the_folder_is_mended() 
 }
 
 #[test]
+fn nor_on_a_device_that_had_not_caught_up() {
+    let scene = Scene::new();
+    drop(scene.tablet(&[]));
+    scene.disks[0].restore(Default::default());
+    let wiped = scene.start_on(scene.own_disks());
+    give(&wiped, &scene.net.enrollments());
+    maintain(&wiped);
+    drop(wiped);
+    let [store, second] = scene.disks.clone();
+    let tablet = scene.start_on([Arc::new(store), Arc::new(NoNewFiles(second))]);
+    scene.take_no_write(1);
+    for stolen in [scene.stolen(), &scene.net.teams[1][4]] {
+        assert_eq!(tablet.add_facts(&[scene.net.revoke(&scene.net.root, stolen)]).unwrap(), [Intake::Stored]);
+    }
+    drop(tablet);
+    scene.disks[1].stop_failing();
+    let keys = [scene.stolen(), &scene.net.teams[1][3]];
+    assert_eq!(scene.answers(&scene.start_on(scene.own_disks()), &[], &keys), [Some(false), Some(true)]);
+}
+
+#[test]
 #[should_panic(expected = "it allows the removed member")] // Known issue: bug 11215.
 fn a_removal_that_such_a_folder_missed_is_not_forgotten_in_a_wipe() {
     let scene = Scene::new();

@@ -1,0 +1,15 @@
+# Bug 12551: a false alarm after a second folder has missed revocations
+
+Status: fixed.
+
+**Found by** an independent check of the fix of [bug 11215](bug-11215-a-second-folder-that-makes-no-file.md), on real daemons. That fix bred it, and no release has it.
+
+A device that had not caught up, or whose store had been moved, raised the alarm at its next start, although its store held every revocation.
+
+**Cause.** The marker said only that the folder had missed something. A start that was not caught up took that for a wipe.
+
+**Fix.** The marker carries the name of the last revoked key that the folder has missed. It counts only if the write-ahead log in the store's folder lacks that revocation.
+
+**Test.** `nor_on_a_device_that_had_not_caught_up`.
+
+**Cost.** One renaming for each commit of revocations, while the second folder fails in that way.
