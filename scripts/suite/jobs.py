@@ -17,6 +17,8 @@ PROCESS_TESTS = "crates/meetsync-cli/tests/processes"
 TOOLS = "age ip python openssl java jna npm chromium ssh sshd cc dbus nft strace unshare btrfs"
 # The Rust tests of these packages start real daemons.
 REAL_TIME_PACKAGES = ("meetsync-cli", "meetsync-lab", "meetsync-ffi")
+# The tests of these packages start the package's own program, which cargo may finish after them.
+WITH_OWN_PROGRAM = ("meetsync-lab", "meetsync-sim")
 
 BUILD, HAS_PROGRAM, INSTALL, BINDINGS, PREVIOUS = "build", "the program runs", "install tools", "build bindings", "build previous release"
 
@@ -85,15 +87,18 @@ def jobs_for_artifact(line: str) -> Iterator[Job]:
     if not artifact["profile"]["test"]:
         if Path(executable).resolve() == PROGRAM:
             yield Job(HAS_PROGRAM, [executable, "--version"], Kind.PREPARATION)
+        elif (name := Path(executable).name) in WITH_OWN_PROGRAM:
+            yield Job(f"{name} runs", [executable, "--help"], Kind.PREPARATION)
         return
     package = Path(artifact["manifest_path"]).parent
     is_real_time = package.name in REAL_TIME_PACKAGES
+    own_program = (f"{package.name} runs",) if package.name in WITH_OWN_PROGRAM else ()
     for test in sorted(listed(executable) - listed(executable, "--ignored")):
         yield Job(
             f"{package.name} {artifact['target']['name']} {test}",
             [executable, "--exact", test],
             Kind.REAL_TIME if is_real_time else Kind.COMPUTATION,
-            (HAS_PROGRAM, INSTALL) if is_real_time else (),
+            (HAS_PROGRAM, INSTALL, *own_program) if is_real_time else own_program,
             folder=package,
             must_print="test result: ok. 1 passed",
         )
