@@ -425,3 +425,23 @@ fn run_meeting(
 fn spawn(meeting: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name("meeting".into()).spawn(meeting).map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_in_their_handshakes_count_towards_a_crowd() {
+        let meetings = Meetings::new(4.try_into().unwrap());
+        let call = || {
+            let socket = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
+            Arc::new(Link::new(socket, String::new(), Side::Listener))
+        };
+        (0..4).for_each(|key| assert!(meetings.queue.wait_for_place(vec![Key([key; 32])], &call())));
+        assert_eq!(meetings.memory_for_crowd(), 0);
+        meetings.strangers.enter(call(), None, oneshot::channel().0);
+        assert_eq!(meetings.memory_for_crowd(), 4 * BYTES_WHILE_SERVED);
+    }
+}
