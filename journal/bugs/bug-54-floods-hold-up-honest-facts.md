@@ -30,7 +30,7 @@ There are several, and not all were traced. Huge facts hold up the rest ([bug 51
 
 ## What is left
 
-- **The last two rows are slow, and no stall.** The revocation is in force after 1.2 s of the first meeting, and beside the revoked thieves all honest facts cross in 0.8 s. They were not traced.
+- **The last two rows are slow, and no stall.** The revocation is in force after 1.2 s of the first meeting, and beside the revoked thieves all honest facts cross in 0.8 s. They were not traced. A later replay of `slowdown-once-revoked` takes 0.02 round trips more, so its test is no longer marked. That came with [solving the short sketch](../decisions/solving-the-short-sketch.md) or a change beside it, and was not traced.
 - **A full subtree.** For a key that a device first hears of after the theft, this is forced: its enrollment and facts are the same bytes as a puppet's, so a bounded disk must decline some. For a key that it knew before, it is not: room could be kept for it. That was not tried. Revoking the thief or raising the allowance cures it.
 - **Not tried:** charging answers to enrollments to their share. Thieves with puppets on several levels can probably still use up the probes. No new search for floods was run.
 

@@ -167,6 +167,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [filter-of-the-tally](filter-of-the-tally.md) | Beside a flood, the announcement has a filter of the latest honest revocations |
 | [repeated-lookups](repeated-lookups.md) | The lookups that a depot repeats |
 | [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and ten places in an announcement beside a flood |
+| [solving-the-short-sketch](solving-the-short-sketch.md) | Beside a flood, three cells are solved as equations, so ten places and old revocations both fit |
 | [list-of-names](list-of-names.md) | A list of short names in the announcement lost, and is kept as a patch |
 
 ## The surge, the fleet, and the shape of the code

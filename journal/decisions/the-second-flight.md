@@ -1,6 +1,6 @@
 # Why a fleet's meetings take a second flight
 
-Beside a spreading flood an announcement now carries ten revocations in place of four, and a device that has not seen the flood is pushed all the tallied keys. That is a real trade-off, and [it can slow a meeting with release 0.2.0](#what-it-costs). The other side of it, the whole sketch, is still in the product: a device sends that in all other cases.
+Beside a spreading flood an announcement now carries ten revocations in place of four, and a device that has not seen the flood is pushed all the tallied keys. That is a real trade-off, and [it can slow a meeting with release 0.2.0](#what-it-costs). The other side of it, the whole sketch, is still in the product: a device sends that in all other cases. [A later change](solving-the-short-sketch.md) ended that: a device now always sends the short sketch beside a flood.
 
 ## The problem
 

@@ -185,7 +185,6 @@ fn nor_does_it_with_other_salts() {
 }
 
 #[test]
-#[should_panic(expected = "the worst flood: slowdown-once-revoked")] // Known issue: bug 54.
 fn the_worst_flood_costs_no_time_once_its_thieves_are_revoked() {
     assert_the_worst_is_within_its_limit("slowdown-once-revoked", Objective::SlowdownOnceRevoked);
 }
