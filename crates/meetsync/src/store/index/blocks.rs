@@ -19,7 +19,7 @@ use crate::store::files::{self, CHECKSUM_BYTES};
 use crate::store::health::Health;
 
 /// Where a block is. Its length leaves out the checksum.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockHandle {
     offset: u64,
     len: u32,

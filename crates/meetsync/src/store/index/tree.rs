@@ -5,6 +5,7 @@
 
 use std::sync::OnceLock;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Block, BlockReader, BlockWriter, shared_len};
@@ -79,13 +80,16 @@ pub struct Tree {
     root: Root,
     top: OnceLock<Block>,
     top_fences: OnceLock<Block>,
+    /// The leaf that a cursor last read. Searches come in order of address, or go for the latest entries, so the next
+    /// often ends there too.
+    last_leaf: Mutex<Option<(BlockHandle, Block)>>,
     /// Its leaves are few and often read, so they are cached as branches are.
     is_hot: bool,
 }
 
 impl Tree {
     pub fn new(root: Root, is_hot: bool) -> Self {
-        Self { root, top: OnceLock::new(), top_fences: OnceLock::new(), is_hot }
+        Self { root, top: OnceLock::new(), top_fences: OnceLock::new(), last_leaf: Mutex::default(), is_hot }
     }
 
     fn top(&self, source: &BlockSource) -> Result<Block> {
@@ -95,8 +99,15 @@ impl Tree {
     /// The block that the current entry of `branch` points to.
     fn below(&self, source: &BlockSource, branch: &BlockReader, is_leaf: bool) -> Result<BlockReader> {
         let place = BlockHandle::from_bytes(branch.value())?;
-        if is_leaf && !self.is_hot { source.read_leaf(place) } else { source.read_and_keep(place) }
+        if is_leaf && !self.is_hot { self.leaf(source, place) } else { source.read_and_keep(place) }
             .map(BlockReader::new)
+    }
+
+    fn leaf(&self, source: &BlockSource, place: BlockHandle) -> Result<Block> {
+        if let Some((_, leaf)) = self.last_leaf.lock().as_ref().filter(|(last, _)| *last == place) {
+            return Ok(leaf.clone());
+        }
+        source.read_leaf(place).inspect(|leaf| *self.last_leaf.lock() = Some((place, leaf.clone())))
     }
 
     /// A [point lookup](point), in a tree whose keys all begin with the same byte and then a hash.
