@@ -166,6 +166,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [ahead-of-a-commit](ahead-of-a-commit.md) | A revocation is in force without waiting for an import |
 | [filter-of-the-tally](filter-of-the-tally.md) | Beside a flood, the announcement has a filter of the latest honest revocations |
 | [repeated-lookups](repeated-lookups.md) | The lookups that a depot repeats |
+| [what-a-fact-costs](what-a-fact-costs.md) | A flood's revocations share commits, and why an honest meeting gained nothing |
 | [the-second-flight](the-second-flight.md) | Why a fleet's revocations need a second flight, and ten places in an announcement beside a flood |
 | [solving-the-short-sketch](solving-the-short-sketch.md) | Beside a flood, three cells are solved as equations, so ten places and old revocations both fit |
 | [list-of-names](list-of-names.md) | A list of short names in the announcement lost, and is kept as a patch |
