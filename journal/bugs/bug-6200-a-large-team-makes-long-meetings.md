@@ -22,3 +22,5 @@ A fix would let one question cover all the kept spans in a range. That needs a n
 - **Whether a span is agreed** took a walk through all the kept spans, several times for each message. That was 62% of the processor's time in a profile of the test with 1,200 devices. The agreed and the unkept spans are now also kept as one set, in which they join up.
 
 The agreement is still written anew after each batch of messages, which was about a fifth of that profile. So the time still grows with the square, by a much smaller factor.
+
+The marked test is `so_does_one_that_dials_if_other_teams_lie_between_its_own_members`. [Bug 8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) has newer figures, and a design that would end both.

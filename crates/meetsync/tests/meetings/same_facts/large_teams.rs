@@ -130,3 +130,35 @@ fn two_phones_that_know_different_members_of_a_large_team_end_with_all_of_both()
     reconcile(phones.each_ref());
     assert_eq!(phones.map(|phone| count_held(&phone, &facts.concat())), [160; 2]);
 }
+
+/// The bytes for one new fact. The root has enrolled as many tablets in another team, and those lie between the phone's own.
+fn bytes_beside(count: usize, is_dialed: bool) -> u64 {
+    let net = Network::new();
+    let [own, others] = [TEAM, "r1/t1"].map(|team| tablets(&net, &net.root, team, count));
+    let subkeys = Vec::from_iter(own.iter().chain(&others).map(|it| net.enroll(it, Role::Subkey)));
+    let depot = net.device(&net.root, &[&own, &others, &subkeys].map(|it| enrollments(it)).concat());
+    let phone = caught_up(&net, &own[0], &[TEAM], &depot);
+    let new = [net.enroll(&own[7], Role::Subkey).enrollment()];
+    give(&depot, &new);
+    let [dialer, listener] = if is_dialed { [&depot, &phone] } else { [&phone, &depot] };
+    let bytes = net.meet(dialer, listener, 60.0).assert_both(meetsync::Outcome::Partial).bytes;
+    assert_eq!(count_held(&phone, &new), 1);
+    bytes
+}
+
+#[test]
+#[should_panic(expected = "bytes_beside")] // Known issue: bug 8903.
+fn a_phone_that_is_dialed_gets_a_new_fact_in_few_bytes_too() {
+    assert!(bytes_beside(300, true) < 12_000);
+}
+
+#[test]
+#[should_panic(expected = "bytes_beside")] // Known issue: bug 6200.
+fn so_does_one_that_dials_if_other_teams_lie_between_its_own_members() {
+    assert!(bytes_beside(300, false) < 12_000);
+}
+
+#[test]
+fn control_both_do_beside_a_few() {
+    assert!([true, false].into_iter().all(|is_dialed| bytes_beside(10, is_dialed) < 12_000));
+}
