@@ -14,4 +14,4 @@ A coordinator brought 100 removals to a depot on which her region was full. Afte
 
 **Cost.** After a raise, those teams stay refused until each such peer has been met again, and for one period at most. They were refused while the subtree was full. A thief's flood that an honest peer has carried into a full region counts as that peer's sample.
 
-**What is left.** A peer may hold back a roster without a whole sample being declined, if the device already holds some of its eight latest. And a peer whose sample is all her own may have held back other teams' rosters. Neither was staged. That stays open as [bug 11912](bug-11912-a-sample-hides-a-held-back-removal.md).
+**What is left.** A peer may hold back a roster without a whole sample being declined, if the device already holds some of its eight latest. And a peer whose sample is all her own may have held back other teams' rosters. Neither was staged. That was [bug 11912](bug-11912-a-sample-hides-a-held-back-removal.md).

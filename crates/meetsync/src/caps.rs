@@ -198,7 +198,7 @@ pub struct Caps {
     /// How many revoked keys are named for one subtree, or awaited by name. With more, it is awaited as a whole.
     /// A carrier names no more in its account of the keys below it either, and sends digests for the rest.
     pub named_keys: usize,
-    /// Of how many admins rosters are sampled, and half the number of rosters. Further ones are not sent.
+    /// Of how many teams of a full subtree rosters are sampled. The heads of four times as many are compared.
     pub sampled_admins: usize,
     /// How many declined facts of one kind are awaited. The busiest subtree loses one, or for revocations is awaited whole.
     /// Also how many causes the gap tells apart.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::meeting::wire::{
-    BelowMessage, Channel, List, Message, NewsMessage, RemovalsMessage, RunMessage, SponsorDigest,
-    StreamMessage,
+    BelowMessage, Channel, HeldMessage, List, Message, NewsMessage, RemovalsMessage, RunMessage,
+    SponsorDigest, StreamMessage,
 };
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
@@ -136,6 +136,15 @@ fn rare_messages() -> Vec<Message> {
         )
         .chain([BelowMessage::Names, BelowMessage::Want].map(|form| Message::Below(form(List(vec![[7; 8]])))))
         .chain([BelowMessage::Sent, BelowMessage::Taken, BelowMessage::TooMany].map(Message::Below))
+        .chain(
+            [
+                HeldMessage::Ask(List(vec![(Default::default(), [7; 16])])),
+                HeldMessage::Names { place: 0, names: List(vec![[7; 8]]), is_whole: false },
+                HeldMessage::Want(List(vec![[7; 8]])),
+                HeldMessage::Sent,
+            ]
+            .map(Message::Held),
+        )
         .chain([RunMessage::Begin, RunMessage::End, RunMessage::Arrived(2)].map(Message::Run))
         .chain([StreamMessage::Invite(7), StreamMessage::Stop, within].map(Message::Stream))
         .collect()

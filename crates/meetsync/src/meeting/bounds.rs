@@ -12,6 +12,7 @@ use super::limits::{
 use super::message::Message;
 use super::transfer::below_conflicts::BelowMessage;
 use super::transfer::called_revoked;
+use super::transfer::held_heads::{self, HeldMessage};
 use super::transfer::news::NewsMessage;
 use super::transfer::removals::{self, RemovalsMessage};
 use super::transfer::stream::{MAX_WITHIN, StreamMessage};
@@ -44,6 +45,13 @@ pub fn check(message: &Message) -> Result<()> {
         Message::Below(BelowMessage::Names(names) | BelowMessage::Want(names)) => {
             (names.0.len() <= MAX_BELOW_CONFLICTS, "it names too many rosters below conflicts")
         }
+        Message::Held(HeldMessage::Ask(asks)) => {
+            (can_be(asks.0.iter().map(|(subtree, _)| subtree), held_heads::SUBTREES), SUBTREES)
+        }
+        Message::Held(HeldMessage::Names { names, .. }) => {
+            (names.0.len() <= held_heads::NAMES, "it names too many heads")
+        }
+        Message::Held(HeldMessage::Want(names)) => (names.0.len() <= 2, "it wants too many heads"),
         Message::Hearsay(hearsay) => {
             (hearsay.keys.len() <= Hearsay::MAX_KEYS, "it repeats the word of too many keys")
         }

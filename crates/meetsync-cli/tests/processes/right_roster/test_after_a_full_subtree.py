@@ -3,7 +3,6 @@
 import os
 import unittest
 
-from known_issues import known_issue
 from signers import Signer, admit, give
 from support import ProcessTest
 from test_handover_limits import TEAM
@@ -72,7 +71,6 @@ class HeldBackRemoval(FullTeam):
     def test_control_the_removal_is_the_carriers_latest_roster(self):
         self.assert_no_yes(later_teams=0)
 
-    @known_issue(11912, "a yes for a removed member")
     def test_the_depot_holds_the_carriers_latest_rosters_already(self):
         self.assert_no_yes(later_teams=120)
 

@@ -5,7 +5,8 @@
 //! that it holds, or there has been room for one period. They were refused anyway while the subtree was full.
 //!
 //! A thief can bring a sample of her own into a full region. So the wait covers only the narrowest subtree that holds both
-//! the peer and the sample's signers, if that is narrower than the full one.
+//! the peer and the sample's signers, if that is narrower than the full one. A sample can miss rosters, so the two also
+//! compare their heads there (`meeting/transfer/held_heads.rs`).
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -13,12 +14,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{Awaited, Class, Kind, Ledger, List, SAMPLE_BYTES, SAMPLE_FACTS, least_time_since};
+use super::{Awaited, Class, Kind, Ledger, List, Name, SAMPLE_BYTES, SAMPLE_FACTS, least_time_since};
 use crate::Caps;
 use crate::fact::limits::MAX_FACT_BYTES;
 use crate::fact::{FactId, Key, Role};
 use crate::ingest::gap::Cause;
-use crate::store::address::{Spans, Tier};
+use crate::store::address::{self, Spans, Tier};
 use crate::store::{Result, Subtree, busiest_subtree};
 
 impl Awaited {
@@ -26,6 +27,11 @@ impl Awaited {
     fn held_back(full: Subtree, cause: Cause) -> Self {
         let id = FactId::of(&postcard::to_stdvec(&(cause, &full)).expect("these always have an encoding"));
         Self { cause, ..Self::new(id, full, Kind::HeldBack) }
+    }
+
+    /// Whether it is such an entry, and no meeting with another peer ends it.
+    fn may_wait_for(&self, peer: Key) -> bool {
+        self.kind == Kind::HeldBack && [Cause::HeldBackBy(peer), Cause::Unnamed].contains(&self.cause)
     }
 
     pub(super) fn is_declined_by_subtree(&self) -> bool {
@@ -36,6 +42,16 @@ impl Awaited {
 /// Whether these are as many as a peer sends into one full subtree in a meeting.
 fn is_whole_sample(count: usize, bytes: usize) -> bool {
     count >= SAMPLE_FACTS || bytes + MAX_FACT_BYTES > SAMPLE_BYTES
+}
+
+/// The narrowest subtree that holds all the `chains`, but no wider one than `full`. `None` if there are none.
+fn narrowest_around<'a>(
+    full: &Subtree,
+    chains: impl Iterator<Item = &'a Subtree> + Clone,
+) -> Option<Subtree> {
+    let first = chains.clone().next()?;
+    let mut inside = (full.len()..=first.len()).rev().map(|depth| first.up_to(depth));
+    Some(inside.find(|subtree| chains.clone().all(|it| subtree.holds(it))).unwrap_or(full.clone()))
 }
 
 impl List {
@@ -65,10 +81,8 @@ impl List {
             for (full, facts) in of_peer.unique_by(|it| it.id).into_group_map_by(|it| &it.declined_in.0) {
                 let is_whole = is_whole_sample(facts.len(), facts.iter().map(|it| it.declined_in.1).sum());
                 let has_grown = new.iter().any(|it| it.is_declined_by_subtree() && it.declined_in.0 == *full);
-                let (first, all) = (&facts[0].chain, facts.iter().map(|it| &it.chain).chain(peer));
-                let mut inside = (full.len()..=first.len()).rev().map(|depth| first.up_to(depth));
-                let narrowest = inside.find(|subtree| all.clone().all(|it| subtree.holds(it)));
-                held_back.extend((is_whole && has_grown).then(|| (narrowest.unwrap_or(full.clone()), cause)));
+                let narrowest = narrowest_around(full, facts.iter().map(|it| &it.chain).chain(peer));
+                held_back.extend(narrowest.filter(|_| is_whole && has_grown).map(|it| (it, cause)));
             }
         }
         let kept: HashSet<FactId> = self.facts.iter().map(|fact| fact.id).collect();
@@ -83,10 +97,14 @@ impl List {
             }
         }
         for (full, cause) in held_back.into_iter().sorted().dedup() {
-            let entry = Awaited::held_back(full, cause);
-            self.facts.iter_mut().filter(|old| old.id == entry.id).for_each(|old| old.waited = None);
-            self.add(entry, caps.awaited_facts);
+            self.add_held_back(full, cause, caps);
         }
+    }
+
+    fn add_held_back(&mut self, subtree: Subtree, cause: Cause, caps: &Caps) {
+        let entry = Awaited::held_back(subtree, cause);
+        self.facts.iter_mut().filter(|old| old.id == entry.id).for_each(|old| old.waited = None);
+        self.add(entry, caps.awaited_facts);
     }
 
     /// Makes room by replacing some entries in or around the `busiest` subtree by a single one. Those of one peer go
@@ -111,6 +129,42 @@ impl List {
 }
 
 impl Ledger {
+    /// Whether nothing that `peer` holds back in `full` could add to the waits.
+    pub(crate) fn awaits_held_back(&self, peer: Key, full: &Subtree) -> bool {
+        self.awaited.list.lock().facts.iter().any(|fact| fact.may_wait_for(peer) && fact.chain.holds(full))
+    }
+
+    /// Leaves out the facts that are held, or awaited by name.
+    pub(crate) fn neither_held_nor_awaited(&self, names: Vec<Name>) -> Result<Vec<Name>> {
+        let (list, view) = (self.awaited.list.lock().clone(), self.store().view()?);
+        let awaited: HashSet<&Name> = list.facts.iter().filter_map(|fact| fact.id.0.first_chunk()).collect();
+        let lacked = |name| view.items_named(&name).map(|held| held.is_empty().then_some(name)).transpose();
+        names.into_iter().filter(|name| !awaited.contains(name)).filter_map(lacked).collect()
+    }
+
+    /// `peer` has sent the `ends` of the heads that were lacking in `full`, and holds back those between them. Only the
+    /// rosters that have been verified count.
+    pub(crate) fn await_between(&self, peer: Key, full: &Subtree, ends: &[Name]) -> Result<()> {
+        let (list, view) = (self.awaited.list.lock().clone(), self.store().view()?);
+        let (cause, mut chains) = (Cause::HeldBackBy(peer), Vec::new());
+        for end in ends {
+            let awaited =
+                list.facts.iter().filter(|it| it.class() == Class::Teams && it.id.0.starts_with(end));
+            let stored = view.items_named(end)?.into_iter().map(|item| address::chain_at(&item.address));
+            let mut found = awaited.map(|fact| fact.chain.clone()).chain(stored).collect_vec();
+            // The list has had no place for it, or names only an admin above its signer.
+            if found.is_empty() {
+                let traces = list.facts.iter().filter(|it| it.cause == cause || it.may_wait_for(peer));
+                found.extend(traces.filter(|it| it.hides_rosters()).map(|fact| fact.chain.clone()));
+            }
+            chains.append(&mut found);
+        }
+        if let Some(subtree) = narrowest_around(full, chains.iter().filter(|chain| full.holds(chain))) {
+            self.awaited.change(|list| list.add_held_back(subtree, cause, self.store().caps()));
+        }
+        Ok(())
+    }
+
     /// A meeting that began at `as_of` has brought all that `peer` holds outside full subtrees, and has `agreed` on these
     /// spans. The subtrees of the `skipped` keys were full only at the peer. A wait goes on in each part that the
     /// meeting has left out.

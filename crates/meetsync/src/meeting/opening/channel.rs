@@ -30,7 +30,7 @@ use crate::meeting::limits::{
 };
 use crate::meeting::message::{FURTHER_REASONS, KEEPS, LACKS, Message, NO_ROOM};
 use crate::meeting::transfer::called_revoked;
-use crate::meeting::transfer::{below_conflicts, news, removals, runs, stream};
+use crate::meeting::transfer::{below_conflicts, held_heads, news, removals, runs, stream};
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -562,6 +562,7 @@ impl Channel {
                         runs::NUMBER,
                         removals::NUMBER,
                         below_conflicts::NUMBER,
+                        held_heads::NUMBER,
                         stream::NUMBER,
                     ]
                     .contains(number)

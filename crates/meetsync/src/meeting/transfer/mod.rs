@@ -12,6 +12,8 @@ pub(super) mod below_conflicts;
 pub(super) mod called_revoked;
 pub(super) mod full;
 pub mod group;
+pub(super) mod held_heads;
+mod highest;
 mod inbox;
 pub(super) mod late;
 pub(super) mod naming;

@@ -5,8 +5,9 @@
 //! thief uses up no other subtree's share.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 
+use super::highest::Highest;
 use crate::fact::Role;
 use crate::ingest::{SAMPLE_BYTES, SAMPLE_FACTS};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
@@ -66,30 +67,9 @@ impl Samples {
     /// The rosters to send unasked once `full` is left out, since the meeting then stops looking for what the peer
     /// lacks there. They are each admin's highest for each team, latest first, and then the next, which may be its rival.
     pub fn unsought(&mut self, view: &View, full: &Subtree) -> Result<Vec<Item>> {
-        let (mut admins, mut seen, mut rosters) = (VecDeque::from([full.clone()]), 1, Vec::new());
-        while let Some(admin) = admins.pop_front() {
-            if view.first_revoked(&admin)?.is_some() {
-                continue;
-            }
-            let mut left = address::all_rosters(&admin);
-            while let Some(highest) = view.items(&left, 1)?.pop() {
-                let of_team = address::rosters_beside(&admin, &highest.address);
-                rosters.extend(view.items(&of_team, 2)?.into_iter().enumerate());
-                left.start = of_team.end;
-                if rosters.len() >= 2 * view.caps().sampled_admins {
-                    break;
-                }
-            }
-            let mut deputies = Vec::new();
-            for item in
-                view.items(&Tier::Members.slots(&admin, Role::Admin), view.caps().sampled_admins - seen)?
-            {
-                deputies.extend(view.read(item.at)?.fact.subject().map(|key| admin.child(key)));
-            }
-            seen += deputies.len();
-            deputies.dedup();
-            admins.extend(deputies);
-        }
+        let teams = Highest::below(view, full, view.caps().sampled_admins)?.teams;
+        let mut rosters =
+            Vec::from_iter(teams.into_iter().flat_map(|(rosters, _)| rosters.into_iter().enumerate()));
         rosters.sort_by_key(|(rank, item)| (*rank, Reverse(item.at)));
         let mut chosen = Vec::new();
         for (_, item) in rosters.into_iter().take(SAMPLE_FACTS) {

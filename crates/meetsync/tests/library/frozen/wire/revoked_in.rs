@@ -98,6 +98,24 @@ fn so_are_the_names_of_removals() {
 }
 
 #[test]
+fn so_is_what_is_said_of_the_heads_in_a_full_subtree() {
+    use meetsync::meeting::wire::HeldMessage::{Ask, Names, Sent, Want};
+    let subtree = [meetsync::fact::Key([5; 32])].into_iter().collect();
+    for (message, bytes) in [
+        (Ask(List(vec![(subtree, [6; 16])])), [&[93, 0, 1, 1, 32][..], &[5; 32], &[6; 16]].concat()),
+        (
+            Names { place: 3, names: List(vec![[7; 8]]), is_whole: true },
+            [&[93, 1, 3, 1][..], &[7; 8], &[1]].concat(),
+        ),
+        (Want(List(vec![[7; 8]])), [&[93, 2, 1][..], &[7; 8]].concat()),
+        (Sent, vec![93, 3]),
+    ] {
+        assert_eq!(Message::Held(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
+}
+
+#[test]
 fn so_is_what_is_said_of_the_rosters_below_conflicts() {
     use meetsync::meeting::wire::BelowMessage::{Names, Sent, Taken, TooMany, Want};
     let list = |form| [&[85, form, 1][..], &[7; 8]].concat();
