@@ -31,20 +31,15 @@ pub(crate) struct DeadKeys {
     pub revoked: Option<Vec<[u8; 8]>>,
     /// How many enrollments the list took to make.
     read: usize,
-    /// How many keys have been put at the front since then.
-    moved: usize,
+    /// How many keys have been put at the front since then. They come on top of the number that was asked for.
+    pub moved: usize,
 }
 
 impl DeadKeys {
     /// The list for `view`, from this one and the facts that have come after it. Listing the keys takes seconds after a
     /// thief's flood or years of turnover, and every meeting would otherwise spend that time. This returns `None` where
-    /// it is no quicker than listing again, or could change which keys are the `first` so many.
-    pub(super) fn updated(
-        self: Arc<Self>,
-        as_of: LogPoint,
-        view: &View,
-        first: usize,
-    ) -> Result<Option<Arc<Self>>> {
+    /// it is no quicker than listing again.
+    pub(super) fn updated(self: Arc<Self>, as_of: LogPoint, view: &View) -> Result<Option<Arc<Self>>> {
         if as_of.generation != view.generation() {
             return Ok(None);
         }
@@ -60,7 +55,7 @@ impl DeadKeys {
                 let below = below.transpose()?.unwrap_or_default();
                 let are_many = below.len() > MOST_MOVED;
                 changed.extend(below);
-                if are_many || self.has_more || changed.len() > MOST_READ {
+                if are_many || changed.len() > MOST_READ {
                     return Ok(None);
                 }
             }
@@ -81,7 +76,9 @@ impl DeadKeys {
             before.iter().copied().filter(|key| !changed.contains(key)).chain(revoked).sorted().collect_vec()
         });
         let revoked = revoked.filter(|all| all.len() <= MOST_READ);
-        let fits = moved <= MOST_MOVED && unrevoked.len() < first;
+        // A key that leaves the list makes room for one that has not been listed.
+        let has_lost_any = unrevoked.len() + self.moved < self.unrevoked.len() + moved;
+        let fits = moved <= MOST_MOVED && !(self.has_more && has_lost_any);
         Ok(fits.then(|| Arc::new(Self { unrevoked, revoked, moved, ..*self })))
     }
 }

@@ -99,10 +99,10 @@ impl Ledger {
             .dead
             .lock()
             .clone()
-            .filter(|(_, dead)| !dead.has_more || dead.unrevoked.len() >= least);
+            .filter(|(_, dead)| !dead.has_more || dead.unrevoked.len() >= least + dead.moved);
         let view = self.store().view()?;
         // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
-        let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view, least).ok().flatten()) {
+        let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view).ok().flatten()) {
             Some(dead) => dead,
             None => dead_keys::list(&view, least, pause)?.into(),
         };

@@ -286,6 +286,19 @@ fn the_list_has_every_unattached_revocation_whatever_the_order_of_facts_maintena
                     let unattached = members.iter().map(Member::key).filter(is_unattached);
                     let expected: BTreeSet<_> = unattached.map(|key| key.0.as_chunks().0[0]).collect();
                     assert_eq!(scene.offer_while(|| {}).keys, Vec::from_iter(expected), "seed {seed}");
+
+                    // The list of dead keys is updated in place, and must have all that a new one has.
+                    let kept = scene.fixture.ledger.dead_keys(1024, &|| {}).unwrap();
+                    let is_dead = |key: &Key| {
+                        view.first_enrollment(key).unwrap().is_some() && !view.is_enrolled(key).unwrap()
+                    };
+                    let dead = members.iter().map(Member::key).filter(is_dead);
+                    let expected: BTreeSet<_> =
+                        dead.map(|key| (key.0.as_chunks().0[0], view.is_revoked(&key).unwrap())).collect();
+                    let revoked = kept.revoked.iter().flatten().map(|key| (*key, true));
+                    let listed: BTreeSet<_> =
+                        kept.unrevoked.iter().map(|key| (*key, false)).chain(revoked).collect();
+                    assert_eq!(listed, expected, "seed {seed}");
                 }
             }
         }

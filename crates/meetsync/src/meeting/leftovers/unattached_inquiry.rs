@@ -79,6 +79,8 @@ pub struct Inquiry {
     /// There may be more than all lists hold.
     has_unlisted: bool,
     in_vain: usize,
+    /// One more than usual if keys that have just been cut off would otherwise push others out.
+    most_in_vain: usize,
 }
 
 impl Inquiry {
@@ -95,6 +97,7 @@ impl Inquiry {
             first_listed: None,
             has_unlisted: false,
             in_vain: 0,
+            most_in_vain: INQUIRIES_IN_VAIN,
         }
     }
 
@@ -131,11 +134,12 @@ impl Inquiry {
     pub fn next(&mut self, host: &Host, has_unheard: bool) -> Result<Option<Vec<[u8; 3]>>> {
         if self.keys.is_none() && !self.has_the_rest && (has_unheard || !self.more.is_whole) {
             let dead = host.dead_keys(FIRST_LISTED)?;
-            let first = dead.unrevoked.iter().copied().take(FIRST_LISTED).collect_vec();
-            self.first_listed = (first.len() == FIRST_LISTED).then(|| first.iter().copied().collect());
+            let first = dead.unrevoked.iter().copied().take(FIRST_LISTED + dead.moved).collect_vec();
+            self.first_listed = (first.len() >= FIRST_LISTED).then(|| first.iter().copied().collect());
+            self.most_in_vain = INQUIRIES_IN_VAIN.max(first.len().div_ceil(KEYS_IN_INQUIRY));
             self.keys = Some(first);
         }
-        while self.in_vain < INQUIRIES_IN_VAIN
+        while self.in_vain < self.most_in_vain
             && let Some(keys) = self.next_keys(host)?
         {
             if self.skipped.is_empty() && host.ledger.vain_inquiries().contains(&self.digest(&keys)) {
@@ -158,9 +162,9 @@ impl Inquiry {
         let Some(left) = &mut self.keys else { return Ok(None) };
         if let Some(asked) = self.first_listed.take_if(|_| left.is_empty()) {
             let dead = host.dead_keys(MOST_LISTED)?;
-            self.has_unlisted = dead.has_more;
-            let others = dead.unrevoked.iter().copied().filter(|key| !asked.contains(key));
-            left.extend(others.take(MOST_LISTED - FIRST_LISTED));
+            let mut others = dead.unrevoked.iter().copied().filter(|key| !asked.contains(key));
+            left.extend(others.by_ref().take(MOST_LISTED - asked.len().next_multiple_of(KEYS_IN_INQUIRY)));
+            self.has_unlisted = dead.has_more || others.next().is_some();
         }
         Ok((!left.is_empty()).then(|| left.drain(..left.len().min(KEYS_IN_INQUIRY)).collect()))
     }

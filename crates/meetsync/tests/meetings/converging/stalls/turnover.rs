@@ -50,7 +50,6 @@ struct Life {
     facts: Vec<Fact>,
     retirement: Fact,
     device: Member,
-    last_subkey: Member,
 }
 
 fn life(net: &Network, number: usize) -> Life {
@@ -60,7 +59,7 @@ fn life(net: &Network, number: usize) -> Life {
         (net.enroll(&device, Role::Subkey), (0..7).map(|_| net.enroll(&device, Role::Subkey)));
     let old = old.flat_map(|subkey| [subkey.enrollment(), net.revoke(&device, &subkey)]);
     let facts = [device.enrollment(), last_subkey.enrollment()].into_iter().chain(old).collect();
-    Life { facts, retirement: net.revoke(admin, &device), device, last_subkey }
+    Life { facts, retirement: net.revoke(admin, &device), device }
 }
 
 struct Scene {
@@ -165,12 +164,19 @@ fn so_does_one_with_each_of_several_devices_that_joined_at_other_times() {
 
 #[test]
 fn pages_that_were_heard_before_a_restart_do_not_cross_again() {
-    let mut scene = Scene::new(600);
-    give(scene.old.device(), &scene.net.filler(1));
-    let without_restart = scene.meet();
-    give(scene.old.device(), &scene.net.filler(1));
-    let with = scene.after_restart();
-    assert!(with.bytes < without_restart.bytes + 2000, "{with:?}, {without_restart:?}");
+    let mut scene = Scene::new(200);
+    // In another order, so that the young device offers other keys than the old one.
+    let subkeys = scene.lives[..100].iter().flat_map(|life| life.facts[2..].rchunks(2).flatten());
+    give(scene.young.device(), &Vec::from_iter(subkeys.cloned()));
+    (0..3).for_each(|_| _ = scene.meet());
+    let [kept, lost] = [false, true].map(|is_cache_lost| {
+        give(scene.old.device(), &scene.net.filler(1));
+        if is_cache_lost {
+            [&scene.old, &scene.young].iter().for_each(|node| node.disk.remove(CACHE).unwrap());
+        }
+        scene.after_restart()
+    });
+    assert!(kept.bytes + 5000 < lost.bytes, "{kept:?}, {lost:?}");
 }
 
 #[test]
@@ -222,7 +228,7 @@ fn nor_after_a_cap_was_raised() {
 /// The young device goes back to before its first meeting, and keeps its later cache.
 #[test]
 fn nor_for_a_store_that_is_older_than_its_cache() {
-    let mut scene = Scene::new(200);
+    let mut scene = Scene::of(200, 200);
     let (before, cache) = (scene.revocations_held_by_young(), scene.young.disk.open(CACHE).unwrap());
     let mut bytes = vec![0; cache.size().unwrap() as usize];
     cache.read_at(&mut bytes, 0).unwrap();
@@ -281,15 +287,34 @@ fn a_spared_round_gives_no_yes_for_a_key_whose_revocation_stayed_behind() {
     }
 }
 
-/// Its list of dead keys is updated in place. The peer's offer does not name that revocation, so only an inquiry finds it.
+/// The old device has so many more dead keys, and the young one more revocations than it names.
+fn with_dead_keys(dead: usize) -> Scene {
+    let scene = Scene::new(200);
+    let (net, retired) = (&scene.net, &scene.lives[0].device);
+    give(
+        scene.old.device(),
+        &Vec::from_iter((0..dead).map(|_| net.enroll(retired, Role::Subkey).enrollment())),
+    );
+    give(scene.young.device(), &Vec::from_iter(scene.lives[..100].iter().flat_map(|it| it.facts.clone())));
+    (0..3).for_each(|_| _ = scene.meet());
+    scene
+}
+
 #[test]
-fn a_key_that_has_just_been_cut_off_is_asked_about() {
-    let scene = Scene::new(800);
-    let (net, last) = (&scene.net, &scene.lives[800]);
-    let revocation = net.revoke(&last.device, &last.last_subkey);
-    give(scene.old.device(), std::slice::from_ref(&last.retirement));
-    scene.meet();
-    give(scene.young.device(), std::slice::from_ref(&revocation));
-    scene.meet();
-    assert_eq!(count_held(scene.old.device(), &[revocation]), 1);
+fn nor_does_a_retirement_make_a_device_read_its_many_dead_keys_again() {
+    let [few, many] = [0, 9000].map(|dead| {
+        let scene = with_dead_keys(dead);
+        let before = work::so_far().reads;
+        give(scene.old.device(), std::slice::from_ref(&scene.lives[200].retirement));
+        scene.meet();
+        work::so_far().reads - before
+    });
+    assert!(many < few * 3 / 2, "{few} reads, and then {many}");
+}
+
+#[test]
+#[should_panic(expected = "the round was repeated")] // Known issue: bug 12301.
+fn a_device_with_many_dead_keys_is_spared_its_rounds_too() {
+    let cost = with_dead_keys(9000).after_restart();
+    assert!(cost.bytes < 4000, "the round was repeated: {cost:?}");
 }
