@@ -18,6 +18,6 @@ Devices revoked seven subkeys each, and were later retired. That makes those rev
 
 **Tests.** `meetings/converging/stalls/turnover.rs`. Its tests were seen to fail with the file unread, the inputs ignored, the dead keys listed anew, the check for room taken out, and a spared round counted as equal revoked keys. `the_list_has_every_unattached_revocation_…` now checks the dead keys too. The shared offer has no test of its own, and was measured on daemons. Both scripts of the check pass unchanged.
 
-**Cost.** Up to 0.5 MB of disk, which is written without a sync, and only while that much is free beside the reserve. A device with over 8,192 dead keys may send a ninth inquiry of up to 768 bytes. No refusal is added: two devices whose round is spared would have had a round before, and that covered no later enrollment either.
+**Cost.** Up to 0.5 MB of disk, which maintenance writes without a sync, and only while that much is free beside the reserve. A device with over 8,192 dead keys may send a ninth inquiry of up to 768 bytes. No refusal is added: two devices whose round is spared would have had a round before, and that covered no later enrollment either.
 
 **A changed judge.** The simulator forgot a device's heard pages at each restart. It now keeps them, as the device does. The page's tag must still be offered on that link, and the key asked for there.

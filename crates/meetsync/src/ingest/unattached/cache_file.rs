@@ -4,13 +4,13 @@
 //! It is a pure cache. Each entry is used only under a digest of its content or of its inputs, so a stale, damaged or
 //! missing one only means that a round is done again. Hence nothing is synced, and errors are passed over.
 
-use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
 
 use parking_lot::Mutex;
 
+use super::Ledger;
 use super::pages::{NAMES_IN_PAGE, REMEMBERED_PAGES};
-use crate::platform::File;
 use crate::store::Store;
 use crate::store::files::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
@@ -42,12 +42,15 @@ impl Slot {
 }
 
 #[derive(Default)]
-pub(super) struct CacheFile(Mutex<Option<Arc<dyn File>>>);
+pub(super) struct CacheFile {
+    /// The bytes of the slots that have changed, by their offsets.
+    unwritten: Mutex<BTreeMap<u64, Vec<u8>>>,
+}
 
 impl CacheFile {
     /// The content of each of the `slots` that is whole, up to the end of the file.
     pub fn read(&self, store: &Store, slots: impl IntoIterator<Item = Slot>) -> Vec<Option<Vec<u8>>> {
-        let Ok(file) = self.open(store, false) else { return Vec::new() };
+        let Ok(file) = store.disk().open(NAME) else { return Vec::new() };
         let read = |slot: Slot| {
             let mut bytes = vec![0; slot.size()];
             file.read_at(&mut bytes, slot.offset()).ok().filter(|read| *read > 0)?;
@@ -58,26 +61,37 @@ impl CacheFile {
         slots.into_iter().map_while(read).collect()
     }
 
-    /// Writes nothing unless the whole file would fit beside the room for revocations.
-    pub fn write(&self, store: &Store, slot: Slot, content: &[u8]) {
-        let needed = store.reserve_bytes().saturating_add(Slot::Page(REMEMBERED_PAGES).offset());
-        if !store.disk().free_bytes().is_ok_and(|free| free >= needed) {
-            return;
-        }
+    /// Leaves the writing to maintenance, since no meeting may wait for a disk that hangs.
+    pub fn put(&self, slot: Slot, content: &[u8]) {
         let mut bytes = [&(content.len() as u16).to_le_bytes(), content].concat();
         append_checksum(slot.offset(), &mut bytes, 0);
         debug_assert!(bytes.len() <= slot.size());
-        if let Err(error) = self.open(store, true).and_then(|file| file.write_at(&bytes, slot.offset())) {
-            tracing::debug!(%error, "could not write {NAME}");
-        }
+        self.unwritten.lock().insert(slot.offset(), bytes);
+    }
+}
+
+impl Ledger {
+    pub(crate) fn is_unattached_cache_unwritten(&self) -> bool {
+        !self.unattached.file.unwritten.lock().is_empty()
     }
 
-    fn open(&self, store: &Store, may_create: bool) -> io::Result<Arc<dyn File>> {
-        let mut kept = self.0.lock();
-        let file = match kept.clone().map_or_else(|| store.disk().open(NAME), Ok) {
-            Err(error) if may_create && error.kind() == ErrorKind::NotFound => store.disk().create(NAME)?,
-            opened => opened?,
-        };
-        Ok(kept.insert(file).clone())
+    /// Returns whether there was anything to write. That is dropped unless the whole file would fit beside the room for
+    /// revocations.
+    pub(crate) fn write_unattached_cache(&self) -> bool {
+        let (slots, disk) =
+            (std::mem::take(&mut *self.unattached.file.unwritten.lock()), self.store().disk());
+        let needed = self.store().reserve_bytes().saturating_add(Slot::Page(REMEMBERED_PAGES).offset());
+        if !slots.is_empty() && disk.free_bytes().is_ok_and(|free| free >= needed) {
+            let file = match disk.open(NAME) {
+                Err(error) if error.kind() == ErrorKind::NotFound => disk.create(NAME),
+                opened => opened,
+            };
+            let written =
+                file.and_then(|file| slots.iter().try_for_each(|(at, bytes)| file.write_at(bytes, *at)));
+            if let Err(error) = written {
+                tracing::debug!(%error, "could not write {NAME}");
+            }
+        }
+        !slots.is_empty()
     }
 }

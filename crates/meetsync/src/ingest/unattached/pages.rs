@@ -57,7 +57,7 @@ impl Ledger {
         let slot = pages.pop_front_if(|(first, _)| first.names.is_empty() || count == REMEMBERED_PAGES);
         let slot = slot.map_or(count, |(_, slot)| slot);
         let content = Vec::from_iter(page.names.iter().flat_map(|name| [name.key, name.signer]));
-        self.unattached.file.write(self.store(), Slot::Page(slot), content.as_flattened());
+        self.unattached.file.put(Slot::Page(slot), content.as_flattened());
         pages.push_back((page, slot));
     }
 

@@ -63,7 +63,7 @@ impl Ledger {
         kept.rounds.insert(0, [peer.0.as_chunks().0[0], name]);
         kept.rounds.truncate(REMEMBERED);
         let content = [&inputs, kept.rounds.as_flattened().as_flattened()].concat();
-        self.unattached.file.write(self.store(), Slot::VainRounds, &content);
+        self.unattached.file.put(Slot::VainRounds, &content);
     }
 
     fn vain_rounds(&self) -> MappedMutexGuard<'_, WithSameInputs> {

@@ -151,6 +151,7 @@ fn so_does_one_with_each_of_several_devices_that_joined_at_other_times() {
     let mut nodes = [vec![scene.old, scene.young], others].into_iter().flatten().collect::<Vec<_>>();
     let net = &mut scene.net;
     let mut most_bytes = || {
+        nodes.iter().map(Node::device).for_each(maintain);
         nodes.iter_mut().for_each(|node| node.restart(net));
         let pairs = itertools::iproduct!(0..4, 0..4).filter(|(one, other)| one != other);
         pairs
@@ -254,6 +255,18 @@ fn a_damaged_cache_costs_only_a_round() {
         let [first, second] = [scene.after_restart(), scene.after_restart()];
         assert!(first.bytes > 4000 && second.bytes < 4000, "{first:?}, {second:?}");
     }
+}
+
+/// A meeting that wrote would wait for a disk that hangs, and others would wait for it.
+#[test]
+fn only_maintenance_writes_the_cache() {
+    let mut scene = Scene::new(200);
+    scene.young.disk.remove(CACHE).unwrap();
+    scene.young.restart(&scene.net);
+    meet(scene.young.device(), scene.old.device());
+    assert!(scene.young.disk.open(CACHE).is_err() && scene.young.device().needs_maintenance());
+    maintain(scene.young.device());
+    assert!(scene.young.disk.open(CACHE).is_ok());
 }
 
 #[test]
