@@ -47,7 +47,7 @@ By itself, the cheaper offer took the check's retirement at 10,000 from 2.2 s to
 
 ## Wrong guesses
 
-- **That the offer was all of the cost.** If each retired device also leaves one subkey that was never revoked, the depot has over 8,192 dead keys. A retirement then still cost 1.8 s, and 14 s with six callers, where it had cost 2.8 and 19. The list is now kept across a retirement at that size too.
+- **That the offer was all of the cost.** If each retired device also leaves one subkey that was never revoked, the depot has over 8,192 dead keys. A retirement then still cost 1.8 s, and 14 s with six callers, where it had cost 2.8 and 19. The list is now kept across a retirement at that size too, which gives 0.1 and 0.3 s on a test build.
 - **That two devices with equal pages need no memory.** A young device holds exactly the old one's offer, so their pages are equal while their sets differ.
 - **That the name could travel as `Held`.** It worked, but the three first questions were still asked and answered. In the first fingerprint it costs no byte.
 
