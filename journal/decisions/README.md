@@ -158,6 +158,8 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [cost-of-a-commit](cost-of-a-commit.md) | No flush for a roster, and the syncs that are left |
 | [right-of-way](right-of-way.md) | Bulk work pauses for revocations, and why that is not enough |
 | [bad-day](bad-day.md) | A depot serves a crowd of callers in waves |
+| [revocations-first-in-a-crowd](revocations-first-in-a-crowd.md) | A crowd gets its revocations before the rest of its meetings |
+| [slower-since-0.2.0](slower-since-0.2.0.md) | The causes of four slowdowns |
 | [ration](ration.md) | A ration for a signer's new facts lost, and is kept as a patch |
 | [lot](lot.md) | A lot for heavy teams lost as the ration did, and is kept as a patch |
 | [notices-on-the-link](notices-on-the-link.md) | A notice that overtakes its key's enrollment |

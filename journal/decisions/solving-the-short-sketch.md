@@ -50,22 +50,24 @@ The other design is the same code with four places and all 44 cells (`whole-sket
 | the other side always has 1 to 30 | 24%; 25%; 3.17 | 0; **3%**; 4.46 |
 | 150 shared ones have arrived among those that differ | 2%; 42%; 3.39 | 2%; **2.5%; 2.54** |
 
-**Peeling wins where both sides have old keys beyond their ten places, and where a key arrived over 96 revocations ago.** Solving then falls back on the second sketch. In [the recorded fleet](the-second-flight.md#what-was-measured) 4% of meetings had news on both sides, and 94% lacked ten keys at most. So solving saves a round trip in about a third of meetings, and loses one in about 1% at most.
+**Peeling wins where both sides have old keys beyond their ten places, and where a key arrived over 96 revocations ago.** Solving then falls back on the second sketch. In [the recorded fleet](the-second-flight.md#what-was-measured) 4% of meetings had news on both sides, and 94% lacked ten keys at most. So by these figures solving saves a round trip in about a third of meetings, and loses one or two in about 1%.
 
 ## On real daemons
 
-These are single runs of `late` with 64 meetings between 16 daemons, of which 45 are on the standard link. The machine's load was 57 to 190 on 32 cores, which adds about 0.2 to every figure, so they show no slowest 1%. They were made before the fix of bug 12200.
+These are two runs of `late` for each program, with the seeds 11 and 12. A run has 64 meetings between 16 daemons, and about 43 of them are on the standard link. The machine's load was 57 to 190 on 32 cores in the first run, and 27 to 74 in the second. **So they show no slowest 1%, and do not show that the targets of 2.2 and 2.3 are met.** They were made before the fix of bug 12200.
 
-| | finish within 1.5 | later than 2.6 | standard link: median; slowest | weak link: the same |
-| --- | --- | --- | --- | --- |
-| release 0.3.0 | 11% | 78% | 3.08; 3.94 | 3.03; 4.30 |
-| solved | 34% | 0 | 2.08; 2.49 | 1.84; 2.36 |
-| every second device runs 0.3.0, in either role | 23% | 52% | 2.83; **5.76** | 2.17; 4.72 |
-| `--oldest 24`: release 0.3.0 | 31% | 12% | 2.04; 2.89 | 1.85; 2.55 |
-| solved | 34% | 5% | 2.13; 2.72 | 1.85; 2.49 |
-| mixed | 36% | 17% | 2.09; **3.78** | 1.89; 2.66 |
+| | finish within 1.5 | later than 2.6 | standard link: median | its slowest | weak link: slowest |
+| --- | --- | --- | --- | --- | --- |
+| release 0.3.0 | 11%, 31% | 78%, 66% | 3.08, 2.94 | 3.94, 3.95 | 4.30, 4.21 |
+| solved | 34%, 38% | 0, 2% | 2.08, 1.84 | 2.49, **4.16** | 2.36, 2.25 |
+| every second device runs 0.3.0, in either role | 23%, 38% | 52%, 42% | 2.83, 2.80 | **5.76, 5.32** | 4.72, 3.99 |
+| `--oldest 24`: release 0.3.0, first run | 31% | 12% | 2.04 | 2.89 | 2.55 |
+| solved | 34%, 38% | 5%, 0 | 2.13, 1.84 | 2.72, 2.38 | 2.49, 2.33 |
+| mixed, first run | 36% | 17% | 2.09 | **3.78** | 2.66 |
 
-The slowest meetings of a mixed fleet were slower than those of 0.3.0 alone. The load was not the same, and they were not traced.
+- **The meeting that took 4.16 is the weak case of this design.** One side carried 29 keys, and the other two that it had not announced. So the carrier could not solve, and its six oldest keys came last. Release 0.3.0 took 3.22 there. The carrier could solve again once the other side's two have been pushed to it, which is the best next step. It was not built.
+- The next slowest of that run took 2.38, of which 0.33 was waiting for a processor.
+- **The slowest meetings of a mixed fleet are slower than those of 0.3.0 alone.** Two of them took 4.1 and 5.3 in place of 3.0 and 3.2. Their late keys were all too old for the filter. The likely cause is that an upgraded taker holds back its second sketch, which a carrier of 0.3.0 needs.
 
 ### What the slowest meetings consist of
 
@@ -104,6 +106,7 @@ So the targets for 25 and 200 keys are missed, and the taker's work for each key
 
 - **A carrier of an earlier release cannot decode these cells while the flood counts,** which is about a day after it has settled. It uses the filter and the second sketch, as it does beside a live flood. Before, it got a whole sketch from a device whose last peer was equal or ran 0.2.0.
 - **Beside a settled flood,** a meeting in which three or more old keys differ takes 3 KB more than with whole sketches, because the taker cannot solve. An idle meeting between two plain devices stays at 2.5 KB.
+- **The flood search found one case that got slower:** 14.7 round trips in place of 4.0, for a limit of 60 (`solving-the-short-sketch-slower-case.json`). Three stolen coordinators revoke keys that were enrolled long before, and 100 honest revocations follow one below them. The earlier code sent a whole sketch there, since the devices had met nobody. It was not traced. The search had 160 trials for each of four objectives, and found no wrong yes. Its three cases that break a limit do so on the earlier code too.
 - **Early reading makes two commits** if known revocations lie between the news of one announcement. That was not timed on a phone's flash.
 - A device that cannot solve spends up to 140 lookups on finding that out.
 
