@@ -30,6 +30,8 @@ struct Note {
     /// The different causes, and for each entry above the place of its own among them.
     causes: Vec<Cause>,
     cause_places: Vec<usize>,
+    /// The rosters and admins that a full subtree has declined. Those leave a wait if they are pushed out.
+    by_subtree: Vec<FactId>,
 }
 
 impl Note {
@@ -49,6 +51,7 @@ impl Note {
             held_back,
             causes,
             cause_places,
+            by_subtree: list.facts.iter().filter(|it| it.is_declined_by_subtree()).map(|it| it.id).collect(),
         }
     }
 
@@ -57,6 +60,9 @@ impl Note {
         list.facts.extend(self.unstored.into_iter().chain(self.held_back));
         for (at, fact) in list.facts.iter_mut().enumerate() {
             fact.is_sample = self.samples.contains(&fact.id);
+            if self.by_subtree.contains(&fact.id) {
+                fact.declined_in = (fact.chain.clone(), 0);
+            }
             let cause = self.cause_places.get(at).and_then(|place| self.causes.get(*place));
             fact.cause = cause.copied().unwrap_or_default();
         }
@@ -68,7 +74,7 @@ impl Note {
         let read = || files::is_there(disk, FILE)?.then(|| files::read_whole(disk, FILE)).transpose();
         let Some(bytes) = files::unless_bad_sector(disk, FILE, read)? else { return Ok(None) };
         // Each zero is an empty list, for a field that an older release has not written.
-        let note: Self = postcard::from_bytes(&[bytes, vec![0; 4]].concat())
+        let note: Self = postcard::from_bytes(&[bytes, vec![0; 5]].concat())
             .map_err(|_| StoreError::Damaged(format!("{FILE} is malformed")))?;
         Ok((note.network == network).then(|| note.into_list()))
     }

@@ -8,10 +8,10 @@ use crate::ingest::gap::Cause;
 use crate::store::{Result, View};
 
 impl Awaited {
-    /// Whether it rests on a peer's word, and its subtree is cut off from above. Such an entry stays for its period, since
+    /// Whether it rests on a peer's word or stands for a lost list, and its subtree is cut off from above. Such an entry stays for its period, since
     /// the revocation of a leaver crosses ahead of her successor's enrollments.
     pub(crate) fn may_be_handed_over(&self, view: &View) -> Result<bool> {
-        let (Cause::HeldBackBy(_), Some(top), true) =
+        let (Cause::HeldBackBy(_) | Cause::LostList, Some(top), true) =
             (self.cause, self.chain.last(), self.is_of_revocations())
         else {
             return Ok(false);
@@ -26,7 +26,7 @@ impl Ledger {
         let (Some(top), true) = (fact.chain.last(), fact.is_of_revocations()) else { return Ok(false) };
         let trust = self.trust_at(view.clone());
         match (fact.evidence(), fact.cause) {
-            (Evidence::Lasting, _) => trust.looks_trusted(top),
+            (Evidence::Lasting, _) | (_, Cause::LostList) => trust.looks_trusted(top),
             (Evidence::Passing, Cause::HeldBackBy(peer)) => {
                 // An account can name a chain that no enrollment bears out.
                 let mut is_enrolled = false;

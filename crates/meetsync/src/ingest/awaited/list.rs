@@ -43,7 +43,9 @@ impl List {
                     names.extend(more);
                 }
                 all[at].is_sample |= fact.is_sample;
-                if all[at].declined_in.0.is_empty() {
+                if all[at].declined_in.0.is_empty()
+                    || (all[at].declined_in.1 == 0 && !fact.declined_in.0.is_empty())
+                {
                     all[at].declined_in = fact.declined_in;
                 }
             }

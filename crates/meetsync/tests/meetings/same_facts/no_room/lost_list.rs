@@ -71,6 +71,21 @@ fn none_of_those_keys_gets_a_yes_and_other_regions_keys_do() {
 }
 
 #[test]
+fn nor_after_a_handover() {
+    let net = Network::new();
+    let (mut depot, keys) = lacking(&net, Loss::Damaged);
+    depot.disk.corrupt("awaited", |bytes| bytes[10] ^= 1);
+    depot.restart();
+    depot.hear(&[]);
+    let successor = net.admin(&net.root, "r0");
+    let admin = net.enroll_again(&successor, &net.teams[0][0], Role::Admin);
+    give(&depot, &[net.revoke(&net.root, &net.coordinators[0])]);
+    let copies = keys.iter().map(|key| net.enroll_again(&admin, key, Role::Device).enrollment());
+    depot.hear(&Vec::from_iter([&successor, &admin].map(Member::enrollment).into_iter().chain(copies)));
+    assert!(keys.iter().all(|it| depot.trusts(&it.key()) != Some(true)));
+}
+
+#[test]
 fn the_wait_ends_with_a_period_or_the_declaration() {
     for is_declared in [false, true] {
         let net = Network::new();

@@ -67,7 +67,38 @@ fn its_teams_wait_for_that_peer_here_and_at_the_neighbours() {
 }
 
 #[test]
-fn a_peer_that_never_returns_costs_one_period() {
+fn a_peer_that_never_returns_costs_one_period_and_then_the_declaration() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    scene.decline(&net.teams[17][4], &scene.admins);
+    scene.raise();
+    net.clock.advance(settings().stale_after);
+    scene.depot.hear(&[]);
+    // It has seen all twenty removals.
+    assert_eq!(scene.count(&scene.depot, 1), 0);
+    scene.depot.declare_handed_in_again().unwrap();
+    assert_eq!(scene.count(&scene.depot, 1), 20);
+}
+
+#[test]
+fn a_full_disk_pushes_out_no_declined_removal_without_a_trace_after_a_restart() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 70);
+    scene.decline(&net.teams[17][4], &scene.admins[..1]);
+    scene.raise();
+    scene.depot.restart();
+    let later = Vec::from_iter(scene.admins[1..].iter().map(|it| net.roster(it, 3, &[])));
+    scene.depot.fill_disk();
+    drop(scene.depot.add_facts(&later));
+    scene.depot.disk.make_room();
+    give(&scene.depot, &later);
+    net.clock.advance(Duration::from_secs(1));
+    scene.depot.hear(&[]);
+    assert_eq!((scene.depot.version(&scene.admins[0].scope), scene.count(&scene.depot, 3)), (None, 69));
+}
+
+#[test]
+fn the_teams_of_which_it_has_seen_no_removal_wait_for_one_period() {
     let net = Network::new();
     let mut scene = Scene::new(&net, 20);
     scene.decline(&net.teams[17][4], &scene.admins[..8]);
