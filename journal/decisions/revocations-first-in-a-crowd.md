@@ -39,7 +39,7 @@ The depot's profile with 100 callers was flat:
 
 The changes were built together, so only the profile and the counts of cuts tell their gains apart.
 
-A caller steps back only if it has brought no fact, and has answered since the first revocation left. So a carrier's own revocations are not held up. It does not step back while more callers are served than there are places, since the holders may be stalling. It lets others go first for 10 s at most, and a peer gives up only after 30 s. Callers of releases 0.2.0 and 0.3.0 were served in crowds of 180, and none was cut while it lacked a revocation.
+A caller steps back only if it has brought no fact, and has answered since the first revocation left. So the revocations of admins and devices that a carrier pushes are not held up. It does not step back while more callers are served than there are places, since the holders may be stalling. It lets others go first for 10 s at most, and a peer gives up only after 30 s. Callers of releases 0.2.0 and 0.3.0 were served in crowds of 180, and none was cut while it lacked a revocation.
 
 ## Measured
 
@@ -62,6 +62,19 @@ On a quiet machine, in three alternating runs, the row `depot` took 27.7, 28.4 a
 - Sharing packed messages between callers was not built. What a message holds depends on what its peer is thought to lack, and on that meeting's order of subtrees.
 
 ## Costs
+
+**On short links, other news loses what these revocations gain.** An independent check let 200 callers meet a depot for 3 s each, in seven rounds on a busy machine. Its figures are noisy, and its later build also has other changes.
+
+| | before | after |
+| --- | --- | --- |
+| callers that missed the crate's revocations, of 1,400 | 12 | 0 |
+| phones that were left without a removal | 207 | 293 |
+| carriers' removals that did not reach the depot, of 350 | 39 | 64 |
+| the same for their revocations of subkeys | 73 | 109 |
+
+The likely cause is that removals and the revocations of subkeys cross just after the point at which a caller steps back. They cross in a later meeting. Stepping back only once the latest news has crossed both ways may avoid that, and was not tried.
+
+The other costs:
 
 - In a crowd, the first callers' meetings are complete up to 10 s later.
 - A stolen admin who keeps all places busy with short calls can add those 10 s to any meeting that is sent revocations.
