@@ -27,6 +27,6 @@ The spans were not counted, and that it helps if the phone dials was not tried o
 
 That bears out the cause. The cost follows the live keys that were enrolled from above the kept scopes.
 
-**A design, which is not in the product.** An optional message compares up to 32 groups of kept spans by one fingerprint each, as `Everything` compares all of them. Only the groups that differ are divided or asked about. By arithmetic the last row would take about 5 KB.
+**A design, which is not in the product.** An optional message compares up to 32 groups of kept spans by one fingerprint each, as `Everything` compares all of them. Only the groups that differ are divided or asked about. By arithmetic the last row would take about 5 KB. [The patch](bug-8903-compare-groups-of-spans.patch) has never been compiled. A second reader asked that it keep every guard of `Everything`, and that a group which matched before the members were settled cover no span that appears later.
 
 The marked test is `a_phone_that_is_dialed_gets_a_new_fact_in_few_bytes_too`.
