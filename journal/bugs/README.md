@@ -1054,7 +1054,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | open (stall) |
 | [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
 | [11911](bug-11911-full-thieves-cut-a-short-meeting.md) | Beside thieves who have filled their allowances, a few short meetings are cut | open (stall) |
-| [11912](bug-11912-a-sample-hides-a-held-back-removal.md) | A peer can hold back a removal from a full subtree unnoticed | open (wrong yes) |
+| [11912](bug-11912-a-sample-hides-a-held-back-removal.md) | A peer can hold back a removal from a full subtree unnoticed | fixed. |
 | [11913](bug-11913-awaited-revocations-are-lost-with-their-list.md) | Awaited revocations are forgotten if their list is lost | fixed. |
 | [11914](bug-11914-a-revoked-signers-revocation-is-not-listed.md) | `list revocations` leaves out a revoked signer's revocation of an unknown key | open (cost) |
 | [11915](bug-11915-reach-forgets-after-a-repair.md) | `reach` can still forget meetings | open (cost) |
@@ -1070,9 +1070,22 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12104](bug-12104-revoke-all-hides-a-second-change.md) | `revoke-all` did not tell of a second change | fixed. |
 | [12105](bug-12105-made-up-teams-hide-cut-off-teams.md) | A stolen admin's made-up teams hid cut-off teams from `fleet` | fixed. |
 | [12106](bug-12106-list-devices-reads-every-team.md) | `list devices --scope` reads the teams of every region | open (cost) |
+| [12200](bug-12200-the-leader-does-not-hear-of-a-solved-flood.md) | The leader does not hear of a flood that the follower has solved around | fixed. |
+| [12250](bug-12250-a-test-of-heads-could-hang.md) | A test of many callers could hang for ever | fixed. |
+| [12300](bug-12300-turnover-makes-meetings-grow.md) | Ordinary turnover made the cost of a meeting grow with the store | fixed. |
+| [12301](bug-12301-a-change-still-costs-a-round.md) | After years of turnover, any new fact still costs two devices a round of names | open (stall) |
+| [12302](bug-12302-a-frozen-disk-stops-meetings-at-the-cache.md) | On a frozen disk, one idle meeting stopped all later meetings | fixed. |
+| [12350](bug-12350-a-hundred-callers-are-cut-for-memory.md) | A depot cut honest callers for memory when about 100 called at once | fixed. |
 | [12400](bug-12400-a-witness-that-lacks-what-a-cut-list-held-back.md) | A later witness lacks the removal that a peer could not list | open (wrong yes) |
+| [12401](bug-12401-a-thiefs-wait-outlasts-her-revocation.md) | A thief's wait joins an honest peer's, and outlasts her revocation | fixed. |
+| [12402](bug-12402-a-phone-gives-up-pages-and-goes-on-answering.md) | A phone gives up a peer's pages, and goes on answering there | fixed. |
 | [12450](bug-12450-a-lost-list-misses-a-subtree-that-has-room.md) | A lost list of awaited revocations, after a subtree has got room without a raise | open (wrong yes) |
+| [12451](bug-12451-a-held-back-removal-that-no-comparison-finds.md) | A held-back removal that the comparison of heads does not find | open (wrong yes) |
 | [12452](bug-12452-a-wait-ends-with-its-carrier.md) | After a handover, a wait for revocations ends if its carrier is gone too | open (wrong yes) |
+| [12453](bug-12453-a-full-disk-pushes-out-a-declined-removal.md) | After a restart, a full disk pushed a declined removal out of the list without a trace | fixed. |
 | [12550](bug-12550-short-meetings-bring-nothing-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | fixed. |
+| [12551](bug-12551-a-false-alarm-after-a-second-folder-missed-revocations.md) | A false alarm after a second folder has missed revocations | fixed. |
+| [12552](bug-12552-a-test-starts-before-its-program-is-built.md) | A test starts before the program that it runs is built | fixed. |
+| [12553](bug-12553-a-caller-that-steps-back-hands-over-less.md) | In a crowd, a caller that steps back hands over less | open (stall) |
 
 <!-- to here -->
