@@ -20,4 +20,4 @@ Devices revoked seven subkeys each, and were later retired. That makes those rev
 
 **Cost.** Up to 0.5 MB of disk, which maintenance writes without a sync, and only while that much is free beside the reserve. A device with over 8,192 dead keys may send a ninth inquiry of up to 768 bytes. No refusal is added: two devices whose round is spared would have had a round before, and that covered no later enrollment either.
 
-**A changed judge.** The simulator forgot a device's heard pages at each restart. It now keeps them, as the device does. The page's tag must still be offered on that link, and the key asked for there.
+**A changed judge.** The simulator forgot a device's heard pages at each restart. It now keeps them until the store is wiped or replaced, as the device does. The page's tag must still be offered on that link, and the key asked for there.
