@@ -14,7 +14,7 @@ Peeling needs 1.4 cells of 11 bytes for each id, because it assumes that the ids
 
 - The unknowns are the peer's announced keys, 32 of those that its tally points to, and 96 others by rank. The rank keeps a thief's crowd from pushing them out.
 - **Each of the receiver's floods is one more unknown.** So one piece of code reads a sketch that leaves the flood out, one of a device that has never seen it, and one of 0.3.0 that includes it.
-- One marker that only the peer has can be allowed for, by 88 further unknowns for each of the eight sets of cells that it may fall in.
+- One marker that only the peer has can be allowed for, by 88 further unknowns for each of the eight sets of cells that it may fall in. That fails if a lacked marker falls in just the same cells, so it helps only while few differ.
 - At least 32 equations stay spare. The work begins only after liveness and admission.
 - A solution only decides what is pushed. Digests still decide what is agreed, and a device that hears a flooded tally always gives its account of revoked members. No refusal is added.
 
@@ -50,7 +50,7 @@ The other design is the same code with four places and all 44 cells (`whole-sket
 | the other side always has 1 to 30 | 24%; 25%; 3.17 | 0; **3%**; 4.46 |
 | 150 shared ones have arrived among those that differ | 2%; 42%; 3.39 | 2%; **2.5%; 2.54** |
 
-**Peeling wins where both sides have old keys beyond their ten places, and where a key arrived over 96 revocations ago.** Solving then falls back on the second sketch. In [the recorded fleet](the-second-flight.md#what-was-measured) 4% of meetings had news on both sides, and 94% lacked ten keys at most. So by these figures solving saves a round trip in about a third of meetings, and loses one or two in about 1%.
+**Peeling wins where both sides have keys beyond their ten places, and where a key arrived over 96 revocations ago.** Solving then falls back on the second sketch. In [the recorded fleet](the-second-flight.md#what-was-measured) 4% of meetings had news on both sides, and 94% lacked ten keys at most. So by these figures solving saves a round trip in about a third of meetings, and loses one or two in about 1%.
 
 ## On real daemons
 
@@ -61,7 +61,7 @@ These are two runs of `late` for each program, with the seeds 11 and 12. A run h
 | release 0.3.0 | 11%, 31% | 78%, 66% | 3.08, 2.94 | 3.94, 3.95 | 4.30, 4.21 |
 | solved | 34%, 38% | 0, 2% | 2.08, 1.84 | 2.49, **4.16** | 2.36, 2.25 |
 | every second device runs 0.3.0, in either role | 23%, 38% | 52%, 42% | 2.83, 2.80 | **5.76, 5.32** | 4.72, 3.99 |
-| `--oldest 24`: release 0.3.0, first run | 31% | 12% | 2.04 | 2.89 | 2.55 |
+| `--oldest 24`: release 0.3.0 | 31%, 38% | 12%, 0 | 2.04, 1.81 | 2.89, 2.34 | 2.55, 2.47 |
 | solved | 34%, 38% | 5%, 0 | 2.13, 1.84 | 2.72, 2.38 | 2.49, 2.33 |
 | mixed, first run | 36% | 17% | 2.09 | **3.78** | 2.66 |
 
@@ -115,4 +115,5 @@ So the targets for 25 and 200 keys are missed, and the taker's work for each key
 - We expected news on both sides to be in the ten places. The further six were chosen among the 32 newest by date, so an old key was never announced.
 - A feature bit was to keep a taker from holding back its second sketch before a carrier of 0.3.0. Any new bit changes the handshake's hash. That broke the recordings of earlier releases, and three tests that depend on the salt. Two of those fail for about half of all values of `MEETSYNC_SEED` on the earlier code too. The bit was dropped.
 - Answering the leader's third question at once, beside a differing flood, delayed removals on the poor link from 1.56 s to 1.98. All three questions wait, as before.
+- We took the allowance for one unknown marker to be exact. Its unit test, which was first run after the change had been committed, showed that it absorbs the known markers that fall in the same cells. Every solution is confirmed by decoding, so a wrong one only falls back on the second sketch. All figures here include that.
 - A follower that had solved the sketch at first sent no second one. But only that names the flood to the leader ([bug 12200](../bugs/bug-12200-the-leader-does-not-hear-of-a-solved-flood.md)).

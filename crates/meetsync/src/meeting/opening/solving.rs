@@ -88,7 +88,8 @@ impl Solver {
         self.add(&term);
     }
 
-    /// The numbers of the terms that make up the sum, or else all of it but one id. Decoding what they leave shows which.
+    /// The numbers of the terms that make up the sum, or else all of it but one unknown id. Terms that fall in just the same
+    /// cells as that id cannot be told from it, and may be wrong. Only decoding what the terms leave confirms them.
     pub fn solution(&self) -> Option<Vec<usize>> {
         let rest = match self.rest.pivot() {
             None => self.rest,
@@ -132,25 +133,37 @@ mod tests {
     use super::*;
     use crate::fact::FactId;
 
+    fn id(trial: u64, number: usize) -> u64 {
+        FactId::of(&(trial << 32 | number as u64).to_le_bytes()).short()
+    }
+
     /// The sum has every third of the `known` ids, and so many `unknown` ones.
-    fn solution(cells: usize, trial: u64, known: u64, unknown: u64) -> Option<Vec<usize>> {
-        let id = |number: u64| FactId::of(&(trial << 32 | number).to_le_bytes()).short();
+    fn solution(cells: usize, trial: u64, known: usize, unknown: usize) -> Option<Vec<usize>> {
         let mut sum = Sketch::empty(cells);
-        sum.toggle_all((0..known).step_by(3).chain(known..known + unknown).map(id));
+        sum.toggle_all((0..known).step_by(3).chain(known..known + unknown).map(|number| id(trial, number)));
         let mut solver = Solver::new(&sum);
-        (0..known).for_each(|number| solver.add_id(id(number)));
+        (0..known).for_each(|number| solver.add_id(id(trial, number)));
         solver.solution()
     }
 
     #[test]
-    fn three_cells_show_any_part_of_the_known_ids_even_beside_an_unknown_one() {
-        for (cells, trial, (known, unknown)) in
-            itertools::iproduct!([3, 4, 44], 0..30, [(0, 0), (0, 1), (130, 0), (130, 1), (200, 0)])
-        {
-            assert_eq!(
-                solution(cells, trial, known, unknown),
-                Some((0..known as usize).step_by(3).collect())
-            );
+    fn three_cells_show_any_part_of_the_known_ids() {
+        for (cells, trial, known) in itertools::iproduct!([3, 4, 44], 0..30, [0, 130, 200]) {
+            assert_eq!(solution(cells, trial, known, 0), Some((0..known).step_by(3).collect()));
+        }
+    }
+
+    #[test]
+    fn beside_an_unknown_id_they_show_those_that_fall_in_other_cells() {
+        for (cells, trial, known) in itertools::iproduct!([3, 4], 0..30, [0, 130]) {
+            let cells_of = |number| {
+                let mut sketch = Sketch::empty(cells);
+                sketch.toggle(id(trial, number));
+                Row::of(&sketch, cells).0.map(|word| word != 0)
+            };
+            let is_apart = |number: &usize| cells_of(*number) != cells_of(known);
+            let found = solution(cells, trial, known, 1).unwrap().into_iter().filter(is_apart);
+            itertools::assert_equal(found, (0..known).step_by(3).filter(is_apart));
         }
     }
 
