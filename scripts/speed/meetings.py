@@ -60,7 +60,7 @@ ROUNDS = [
     },
     {
         "late": Row("late", 16, (192, 16), (24, 2), LATE, fsync_ms=2),
-        "late-recent": Row("late", 16, (192, 16), (24, 2), LATE_RECENT, fsync_ms=2, options=("--oldest", "24")),
+        "late-recent": Row("late", 16, (96, 16), (24, 2), LATE_RECENT, fsync_ms=2, options=("--oldest", "24")),
     },
     {
         "busy": Row("busy", 12, (300, 3), (50, 1)),

@@ -1,0 +1,119 @@
+# Against release 0.3.0
+
+These are the timings of the work that followed release 0.3.0 (`bb997f42`). Each comparison ran on a fresh virtual machine with 32 cores (AMD EPYC) that ran nothing else. The versions took turns, three times each, on seeds that nobody had tuned on. Every run checked what the devices came to hold and what they answered. [The lab's reference](../../crates/meetsync-lab/README.md#meetings-on-the-standard-link) describes the rows.
+
+Several rows ran side by side, each on cores of its own. The stores of `late`, `export` and `import` lay in memory, and all others on ext4. Round trips are those of the slowest 1%.
+
+## What the first fixes cost
+
+`a1da6a2e` has the first batch of fixes after the release. The seeds were 820101 to 820103.
+
+| each run, in the order of the seeds | `bb997f42` | `a1da6a2e` | target |
+| --- | --- | --- | --- |
+| 1 to 4 keys, round trips | 0.95, 0.95, 0.96 | 0.98, 1.03, 0.97 | 0.9 |
+| 1 to 4 keys, on a phone's flash, round trips | 1.25, 1.22, 1.22 | 1.26, 1.25, 1.29 | 1.1 |
+| 25 keys, round trips | 2.48, 2.55, 2.44 | 2.49, 2.56, 2.55 | 2.1 |
+| 200 keys, round trips | 7.62, 7.30, 6.98 | 7.41, 7.04, 7.09 | 4.5 |
+| `late`: round trips until all revocations are in force, the slowest 1% | 4.14, 3.89, 3.81 | 4.11, 3.82, 3.78 | 2.2 |
+| `late`: the same on the weak link | 4.44, 3.99, 4.49 | 4.40, 4.07, 4.55 | 2.3 |
+| `late`: meetings whose revocations all come in the first flight, if only the newest 24 differ, % | 45.5, 43.6, 53.2 | 45.5, 43.6, 52.4 |  |
+| `late`: CPU ms of one side | 279, 267, 262 | 277, 264, 267 | 125 |
+| 150 facts each way, CPU ms | 68.2, 65.4, 63.3 | 68.1, 61.8, 62.5 | 35 |
+| 150 facts each way, fsyncs | 16.8, 18.9, 15.8 | 16.3, 18.8, 15.8 | 12 |
+| one revocation, CPU ms | 22.4, 19.2, 26.3 | 23.2, 18.9, 26.1 |  |
+| one revocation, fsyncs | 14.3, 14.3, 14.8 | 14.3, 14.3, 14.8 |  |
+| nothing to swap, CPU ms | 5.97, 5.17, 5.42 | 5.82, 4.92, 5.71 |  |
+| nothing to swap, fsyncs | 0, 0, 0 | 0, 0, 0 |  |
+| 500 revocations from one depot to 500 callers, s | 16.8, 16.4, 13.6 | 16.2, 16.9, 15.4 | 8 |
+| the slowest 1% of that depot's API meanwhile, ms | 4.75, 4.32, 4.11 | 4.26, 4.07, 4.25 | 50 |
+| filling an empty device by `import`, s | 124, 125, 122 | 119, 117, 123 | 50 |
+| a question to the Rust library, CPU µs | 4.65, 4.82, 4.27 | 3.95, 4.22, 4.37 | 20 |
+| a question by the local API, the daemon's CPU µs | 172, 165, 154 | 148, 176, 169 | 60 |
+| a start and its first meeting, ms | 83.4, 93.0, 71.6 | 85.7, 84.9, 76.1 | 60 |
+| a start until idle, CPU ms | 136, 152, 123 | 144, 138, 140 |  |
+| a cold start and its first meeting, ms | 525, 554, 548 | 568, 464, 585 |  |
+| a cold start and its first meeting, MiB read | 21.4, 21.3, 20.9 | 21.4, 21.3, 20.9 | 16 |
+| a cold start until idle, MiB read | 91.0, 90.8, 90.5 | 91.0, 90.8, 90.5 | 16 |
+| `export`, s | 10.8, 10.6, 9.82 | 11.2, 11.1, 11.4 | 15 |
+| `import`, MiB | 49.3, 50.2, 51.8 | 53.7, 50.0, 51.7 | 64 |
+| `export`, MiB | 36.1, 37.8, 38.5 | 36.7, 37.8, 39.6 | 64 |
+
+Four figures are worse in all three pairs, each by at most 6% in its median: `export`, 1 to 4 keys on either disk, and 25 keys. The other ranges overlap. A revocation causes as many fsyncs as before.
+The row of 200 keys had only 10 cores here, in place of its usual 16, and is slower for both versions than the published 6.22. The row of the newest 24 had 192 meetings here.
+
+## Where the time went in `late`, before the work on it
+
+This is `a1da6a2e`, over the 576 meetings of those three runs. The release's table differs only by noise. "Typical" is the mean of the middle tenth, ranked by the time of the last revocation. `python3 scripts/speed time` prints it, and rows that are all zero are left out here.
+
+| mean ms | standard link: typical | slowest 1% | weak link: typical | slowest 1% |
+| --- | --- | --- | --- | --- |
+| meetings | 39 | 4 | 19 | 2 |
+| **until the last revocation is in force** | 139 | 207 | 345 | 537 |
+| the limit for so many keys | 30.7 | 92.8 | 73.2 | 249 |
+| until the giver has spoken | 1.37 | 2.15 | 1.37 | 2.10 |
+| on the link: half a round trip and airtime | 67.7 | 112 | 224 | 444 |
+| further round trips, and the peer's work | 64.1 | 84.7 | 113 | 80.9 |
+| waiting for a processor | 0.31 | 0.65 | 1.01 | 2.05 |
+| verifying | 0.29 | 0.38 | 0.24 | 1.25 |
+| other computing | 1.30 | 1.60 | 1.11 | 2.50 |
+| on disk | 3.15 | 3.42 | 3.43 | 3.20 |
+| asleep otherwise | 0 | 0 | 0 | 0.05 |
+| until the lab has heard | 0.87 | 2.12 | 0.89 | 0.75 |
+| keys carried | 6.44 | 18.8 | 4.84 | 24 |
+| newer revocations than the oldest of those | 159 | 231 | 139 | 176 |
+| % with a taker that is new to the flood | 0 | 100 | 0 | 50 |
+| junk facts that differ | 1,087 | 2,066 | 1,340 | 1,434 |
+| **the whole of those meetings** | 1,634 | 2,204 | 2,151 | 4,018 |
+| on the air | 1,256 | 1,889 | 1,711 | 3,470 |
+| one side's threads: waiting for the link or the peer | 1,458 | 2,016 | 2,077 | 3,891 |
+| one side's threads: waiting for a processor | 67.9 | 97.6 | 22.2 | 56.0 |
+| one side's threads: verifying | 27.1 | 41.7 | 8.39 | 16.4 |
+| one side's threads: other computing | 138 | 182 | 56.1 | 111 |
+| one side's threads: on disk | 105 | 148 | 30.0 | 79.5 |
+| one side's threads: asleep otherwise | 7.66 | 13.5 | 1.64 | 3.80 |
+| one side's processor, until it is idle | 242 | 390 | 92.5 | 245 |
+
+- **The limit** is half a round trip for up to 12 keys, and 1.6 round trips for more, which wait for the proof of liveness. It adds 72 bytes of airtime for each key, and one flush of 2 ms. For few keys it assumes that the carrier guesses which ones its peer lacks.
+- The phases of a revocation add up. A meeting's threads run side by side, so theirs do not.
+- **The devices waited, and did not work.** Computing and the disk were 5 ms of a typical revocation's 139. The rest was the link and the flights that a jammed sketch makes necessary.
+- **The last were last because they had more keys, and a taker that had not seen the flood.** On the standard link all four were such first contacts, and they carried three times the usual keys.
+
+## Single changes
+
+| change | row | before | after |
+| --- | --- | --- | --- |
+| [solving the short sketch](../decisions/solving-the-short-sketch.md), `29d03849` against its parent | `late`, standard link | 4.22, 3.90, 3.98 | 2.22, 2.35, 2.26 |
+| | `late`, weak link | 4.10, 4.47, 4.09 | 2.27, 2.44, 2.48 |
+| | `late`, % in the first flight | 26.7, 22.3, 31.1 | 54.8, 42.3, 47.7 |
+| | `late`, CPU ms of a side | 249, 260, 247 | 231, 253, 240 |
+| | the newest 24, % in the first flight | 48.5, 46.0, 43.5 | 48.5, 46.0, 43.5 |
+| | the newest 24, round trips | 2.81, 2.74, 2.60 | 2.36, 2.35, 2.31 |
+| | 25 keys beside thieves, the slowest of 90 meetings | 2.48, 2.89, 2.51 | **2.53, 3.20, 2.64** |
+| [a crowd's revocations first](../decisions/revocations-first-in-a-crowd.md), `6cc6b21a` against `57777da8` | `depot` on 8 cores, meetings a second | 32.7, 31.0, 40.3 | 36.9, 41.9, 35.2 |
+| | its CPU ms for a meeting | 27.7, 28.4, 23.4 | 23.2, 20.9, 24.6 |
+| [the first savings in lookups](../decisions/what-a-fact-costs.md), `f842bd0c` against `57777da8` | `late` with 96 meetings, CPU ms of a side | 258, 316, 268 | 247, 290, 225 |
+| | 150 facts each way, CPU ms | 63.3, 62.2, 67.1 | 63.1, 64.4, 62.2 |
+| [starts and imports](../decisions/slower-since-0.2.0.md), `029755c4` against `f842bd0c` | a cold start, ms | 577, 622, 545 | 522, 504, 521 |
+| | a warm start, ms | 76.7, 74.6, 86.5 | **83.1, 77.2, 86.7** |
+| | `import` of a million facts, s | 37.9, 41.2, 41.1 | 40.7, 35.0, 38.8 |
+| `57777da8` built with one codegen unit, which was not adopted | `late` with 96 meetings, CPU ms of a side | 258, 316, 268 | 258, 297, 249 |
+| | 150 facts each way, CPU ms | 63.3, 62.2, 67.1 | 62.8, 62.0, 63.2 |
+
+Only the first and the last are one change each. The other ranges of commits also hold fixes of bugs. A large world was being built on other cores during most of these runs, so compare only within a line.
+
+## A larger store
+
+**Thirty million facts were not reached, and no meeting has run on a log of over 4 GiB.** The lab's world was still being stored when its 24 minutes were up. Its store had 7.4 GiB by then, which is about 25 million facts by its size, and no error had come. Other benchmarks and builds shared the machine.
+
+A world of 12 million was measured instead, once, at `29d03849`, by `python3 scripts/speed measure . --only size --facts N`. Its facts span 600 days, and revoke subkeys but no devices. The stores lay in memory, and the meetings ran over loopback. Each figure is the median of 11, and the CPU of a meeting is that of both sides until they are idle again.
+
+| ms; CPU ms; the device's peak MiB since its start | 3 million facts | 12 million |
+| --- | --- | --- |
+| the log; the whole folder, MiB | 587; 896 | 2,330; 3,493 |
+| a start and an idle meeting | 35.6; 111; 8.7 | 29.1; 153; 9.4 |
+| an idle meeting | 3.33; 5.09; 8.8 | 2.88; 4.84; 9.5 |
+| a meeting that brings 300 facts | 43.0; 56.0; 16.5 | 40.4; 50.6; 16.3 |
+| one question by the local API, to an idle device | 0.64; 1.04; 16.5 | 0.65; 1.16; 16.2 |
+| revoking a device, and the meeting that carries it | 25.7; 57.5; 17.0 | **58.5; 264**; 16.0 |
+
+Every answer was right, and only the revocation grew with the store.
