@@ -14,7 +14,7 @@ use super::rewind::Step;
 use super::solving::Solver;
 use crate::fact::Key;
 use crate::meeting::codec::{ShortId, in_only_one};
-use crate::meeting::limits::{MAX_CROWDS, MAX_GUESSED_REVOCATIONS, PUSHED_BY_TALLY, SOLVED_REVOCATIONS};
+use crate::meeting::limits::{MAX_GUESSED_REVOCATIONS, PUSHED_BY_TALLY, SOLVED_REVOCATIONS};
 use crate::meeting::reconcile::Difference;
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Sketch, Sum};
@@ -102,12 +102,11 @@ impl Outside {
     }
 
     /// Whether neither side needs a second sketch or names.
-    pub fn is_enough(&self, view: &View, theirs: &Summary) -> bool {
+    pub fn is_enough(&self) -> bool {
         // The peer has revocations to send too, and knows too few of this side's to solve for them.
         let is_peer_stuck = !self.difference.missing.is_empty() && self.lacked.len() > 1;
-        // A crowd of known keys may lie within a flood, and only the tally shows that.
-        let is_only_junk = || theirs.tally.is_some_and(|their| view.has_crowded_as(their));
-        !is_peer_stuck && (self.adds_up || (self.floods.len() <= MAX_CROWDS && is_only_junk()))
+        // Where the floods differ, the peer may trust some of their keys.
+        !is_peer_stuck && self.adds_up
     }
 }
 

@@ -151,6 +151,32 @@ fn a_real_device_in_the_flooded_team_crosses_in_the_first_reply_although_the_ske
     }
 }
 
+#[test]
+fn so_does_one_behind_many_later_revocations() {
+    let scene = Scene::new(40);
+    let (net, (early, late)) = (&scene.net, scene.revocations.split_at(20));
+    let inside = [net.revoke(&net.teams[5][0], &net.teams[5][3])];
+    let (round_trips, _) = scene.cost(&inside, || {
+        [scene.device(20, &[early, &scene.floods[0], &inside, late]), scene.device(21, &[early, late])]
+    });
+    assert!(round_trips <= 1.75, "{round_trips}");
+}
+
+/// The carrier was away while the keys were enrolled and revoked, so to it they look like a flood.
+#[test]
+fn so_do_known_keys_that_the_carrier_got_together_with_their_revocations() {
+    let scene = Scene::new(40);
+    let together = &scene.floods[0][..2 * 25];
+    let (enrollments, revocations): (Vec<_>, Vec<_>) = together.iter().cloned().tuples().unzip();
+    let (round_trips, _) = scene.cost(&revocations, || {
+        [
+            scene.device(20, &[&scene.revocations, together]),
+            scene.device(21, &[&scene.revocations, &enrollments]),
+        ]
+    });
+    assert!(round_trips <= 2.75, "{round_trips}");
+}
+
 /// A filter is made for 32 keys, but takes all that were revoked in the same second as the earliest of those.
 #[test]
 fn an_overfull_filter_that_claims_a_lacking_key_hides_no_revocation() {

@@ -79,9 +79,7 @@ fn the_questions_wait_for_only_so_many_bytes_of_revocations() {
     // Each takes its enrollment along.
     let history = enrollments.into_iter().zip(revocations).flat_map(<[Fact; 2]>::from).collect::<Vec<_>>();
     let mut call = leading(&net, &history);
-    // With a tally they would count as a flood, which is not pushed at all.
-    let Message::Announcement(said) = announcement(&net, &[]) else { panic!("it announces nothing") };
-    take_all(call.say([Message::Announcement(Announcement { tally: None, ..said })]).say(questions(3)), 0);
+    take_all(call.say([announcement(&net, &[])]).say(questions(3)), 0);
     let ahead = call.heard.iter().take_while(|message| !matches!(message, Message::AskAgain(_)));
     let bytes: usize = ahead.filter(|message| is_facts(message)).map(Message::size).sum();
     assert!((20 << 10..40 << 10).contains(&bytes), "{bytes} bytes");
