@@ -177,6 +177,19 @@ fn so_do_known_keys_that_the_carrier_got_together_with_their_revocations() {
     assert!(round_trips <= 2.75, "{round_trips}");
 }
 
+/// Both got all earlier revocations together with their keys, as in a first meeting, and so call every region a flood.
+#[test]
+#[should_panic(expected = "it waits for a later flight")] // Known issue: bug 12201.
+fn so_do_older_revocations_between_two_new_devices() {
+    let scene = Scene::new(19);
+    let (net, (news, later)) = (&scene.net, scene.revocations.split_at(3));
+    let teams = net.teams.iter().cycle().take(150);
+    let past = teams.flat_map(|team| <[Fact; 2]>::from(lose(net, &team[0]))).collect_vec();
+    let (round_trips, _) =
+        scene.cost(news, || [scene.device(20, &[&past, news, later]), scene.device(21, &[&past, later])]);
+    assert!(round_trips <= 2.0, "it waits for a later flight: {round_trips}");
+}
+
 /// A filter is made for 32 keys, but takes all that were revoked in the same second as the earliest of those.
 #[test]
 fn an_overfull_filter_that_claims_a_lacking_key_hides_no_revocation() {
