@@ -1,6 +1,6 @@
 # Bug 11907: ordinary turnover makes the cost of a meeting grow with the store
 
-Status: open (stall). Once several hundred devices that had revoked subkeys are retired, an older and a newer device need about 150 KB for their first meeting after each restart, even with no news. Short meetings on a weak link then do not finish, so unknown keys are refused. With ten thousand, each further retirement costs the next meeting seconds of processor time. Let the devices meet again without a restart, or for longer.
+Status: fixed.
 
 **Found by** an independent check of the limits, on real daemons of release 0.3.0.
 
@@ -8,6 +8,6 @@ With 1,200 retired devices of 7 revoked subkeys each, a meeting that moved no fa
 
 **Cause.** A retirement leaves the device's revocations unattached, and a device that joins later never gets them all. `HeardPages` is only in memory, so their pages cross again after each start. Each change drops the offer, and every concurrent meeting rebuilds it from all unattached revocations. [Bug 145](bug-145-a-flood-of-names.md) has a like effect, but needs a thief.
 
-**Not fixed.** No fix has been attempted yet. Unattached revocations could be kept in the index with sums, and be reconciled like other items.
+**Fix.** [Bug 12300](bug-12300-turnover-makes-meetings-grow.md) is the same bug, and has the fix. [Bug 12301](bug-12301-a-change-still-costs-a-round.md) is what is left.
 
-**Test.** `test_it_stays_short_after_a_restart` in `processes/converging/test_turnover.py` is marked. It shows the 154 KB with 700 retired devices. The processor time has no test.
+**Test.** `test_it_stays_short_after_a_restart` in `processes/converging/test_turnover.py` has lost its mark. It showed the 154 KB with 700 retired devices. The processor time has no test.

@@ -6,4 +6,4 @@ Status: fixed.
 
 A side that had solved its peer's sketch sent no second sketch. But that message also names the crowds, which the leader then asks about last. A leader that had not seen the flood searched it together with everything else.
 
-A follower whose floods differ now sends its second sketch behind the revocations that it pushes. That costs what it did in release 0.3.0, about 550 bytes each way, and adds no refusal.
+A follower whose floods differed was first made to send its second sketch behind the revocations that it pushes. Since [bug 12201](bug-12201-known-keys-that-a-carrier-calls-a-flood-cross-late.md), each such side goes on as release 0.3.0 does after that push, which includes the second sketch.

@@ -1,9 +1,23 @@
 # Bug 12201: revocations inside what a carrier calls a flood cross late
 
-Status: open (stall). If a carrier got many keys of one team together with their revocations, or a real device's revocation lies in a flooded team behind 15 later ones, those revocations take 7 to 10 flights in place of 3. A meeting that is cut sooner does not carry them, so let it run longer.
+Status: open (cost). For about a day after a device has joined, it takes the revocations that came with its first meeting for floods. Between two such devices, a revocation that lies behind 16 later ones takes about one round trip more than in release 0.3.0. The same holds in a region in which several teams have small floods.
 
-[Solving the short sketch](../decisions/solving-the-short-sketch.md) bred this bug, and it was in no release. An independent check on real daemons found it. A carrier had got 25 keys with their revocations in one catch-up. After a cut at 3 round trips, a taker that had known those keys still trusted 23 of them, where the earlier code left none.
+[Solving the short sketch](../decisions/solving-the-short-sketch.md) bred this bug, and it was in no release. An independent check on real daemons found it. The table has flights, which are half a round trip each.
 
-A side that has solved its peer's sketch around a differing flood neither pushes nor names the flood's keys (`reply_outside` in `meeting/opening/reply.rs`). Before, it pushed a small flood by its guess, and named the latest keys of a large one after the second sketch, so that the peer could ask for those that it trusts.
+| case | release 0.3.0 | as found | now |
+| --- | --- | --- | --- |
+| The carrier got 25 keys together with their revocations, and the taker trusts them | 3 | 7 to 8 | 3 |
+| the same with 200 | 7 | 11 to 12 | 7 |
+| A real device in the flooded team, behind 15 later revocations | 3 | 7 to 10 | 3 |
+| Three teams have five junk keys each, and the revocation is of a fourth | 3 | 8 to 9 | 4 to 5 |
+| Two new devices | 3 | 9 to 13 | 5 to 6 |
 
-The likely fix is to name those keys in that reply too, or to take the earlier path whenever the floods differ. Neither was tried, and the suite has no test of it yet.
+The column of release 0.3.0 was partly measured on the code just before that change.
+
+**Cause.** A side that had solved its peer's sketch around a differing flood neither pushed nor named the flood's keys. Keys that a carrier gets together with their revocations look like a flood, although a peer may trust them.
+
+**Narrowed.** A solved sketch is the whole answer only if the two counts add up. Otherwise its revocations are pushed first, and the second sketch and the names follow as before. That deleted the reply for differing floods. It alone took the 200 keys to 14 flights, since a small flood was now set apart although the guess had found it. So a guess that the sketch confirms again goes ahead of that.
+
+**Left.** The short sketch leaves out whole regions of a new device, so an old revocation there waits for the second sketch. Not counting a first meeting's revocations as a flood was not tried.
+
+**Tests.** `so_does_one_behind_many_later_revocations` and `so_do_known_keys_that_the_carrier_got_together_with_their_revocations` are new. They were not run without the fix, but the check's scripts were. `the_questions_wait_for_only_so_many_bytes_of_revocations` had been altered in a way that hid the second row, and passes unchanged again. `so_do_older_revocations_between_two_new_devices` is marked.

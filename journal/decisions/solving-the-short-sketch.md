@@ -2,6 +2,8 @@
 
 A short sketch now leaves out its sender's floods, and the receiver solves its three or four cells as linear equations. So the first flight keeps its ten places, and older revocations no longer wait for a third flight. A whole sketch without floods [does better in two cases](#the-two-designs), and is kept as a patch.
 
+The figures below were taken before [bug 12201](../bugs/bug-12201-known-keys-that-a-carrier-calls-a-flood-cross-late.md) was narrowed. Since then a solution is the whole answer only between equal floods. [The final timing](../results/against-0.3.0.md) includes that.
+
 ## The problem
 
 In the benchmark `late`, the slowest 1% of meetings took 3.9 round trips until their revocations were in force, and 4.3 on the weak link. The limit is 2.0. Junk jammed the announced sketch, and the filter covers only the 32 newest revocations. An older key waited for the second sketch.
@@ -116,4 +118,5 @@ So the targets for 25 and 200 keys are missed, and the taker's work for each key
 - A feature bit was to keep a taker from holding back its second sketch before a carrier of 0.3.0. Any new bit changes the handshake's hash. That broke the recordings of earlier releases, and three tests that depend on the salt. Two of those fail for about half of all values of `MEETSYNC_SEED` on the earlier code too. The bit was dropped.
 - Answering the leader's third question at once, beside a differing flood, delayed removals on the poor link from 1.56 s to 1.98. All three questions wait, as before.
 - We took the allowance for one unknown marker to be exact. Its unit test, which was first run after the change had been committed, showed that it absorbs the known markers that fall in the same cells. Every solution is confirmed by decoding, so a wrong one only falls back on the second sketch. All figures here include that.
+- We took keys that come together with their revocations for junk that no peer trusts. A carrier that was away gets honest keys in just that way ([bug 12201](../bugs/bug-12201-known-keys-that-a-carrier-calls-a-flood-cross-late.md)).
 - A follower that had solved the sketch at first sent no second one. But only that names the flood to the leader ([bug 12200](../bugs/bug-12200-the-leader-does-not-hear-of-a-solved-flood.md)).

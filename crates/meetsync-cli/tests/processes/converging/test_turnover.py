@@ -11,7 +11,6 @@ from test_passing_on import post
 
 
 class IdleMeeting(ProcessTest):
-    @known_issue(11907, "an idle meeting is long")
     def test_it_stays_short_after_a_restart(self):
         """Each retired device had revoked seven subkeys. One device was there before the retirements, and one joins later."""
         root = self.founder().serve()

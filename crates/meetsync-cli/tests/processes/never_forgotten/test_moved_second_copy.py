@@ -158,7 +158,7 @@ class MovedSecondCopy(ProcessTest):
     def test_the_cure_for_an_unreadable_former_file_works_and_keeps_the_other(self):
         root, thief, _ = self.root_with_a_place()
         root.ok("revoke", thief.key, "--yes")
-        [file] = (self.home / "first").glob("home-*")
+        [file] = (self.home / "first").glob("home-" + "?" * 16)
         file.unlink()
         file.symlink_to(file)
         shutil.rmtree(root.dir / "store")

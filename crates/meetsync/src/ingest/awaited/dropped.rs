@@ -63,8 +63,8 @@ impl Ledger {
             };
             let view = self.store().view()?;
             let lacks_signer = view.missing(fact)?.is_some();
-            // A full subtree's admin stands for all that lies below her.
-            if fact.as_roster().is_none() && !without_room.is_empty() && lacks_signer {
+            // A full subtree's admin stands for the members below her. Her deputies are named, or their rosters could not be.
+            if matches!(kind, Kind::Member { .. }) && lacks_signer {
                 continue;
             }
             let Some(chain) = self.chain_if_valid(&view, fact, &named.facts)? else {

@@ -24,7 +24,7 @@ use crate::store::{Result, Subtree, busiest_subtree};
 
 impl Awaited {
     /// An entry for such a subtree. The entry's id is not that of any fact.
-    fn held_back(full: Subtree, cause: Cause) -> Self {
+    pub(super) fn held_back(full: Subtree, cause: Cause) -> Self {
         let id = FactId::of(&postcard::to_stdvec(&(cause, &full)).expect("these always have an encoding"));
         Self { cause, ..Self::new(id, full, Kind::HeldBack) }
     }

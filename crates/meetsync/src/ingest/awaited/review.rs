@@ -70,6 +70,10 @@ impl Ledger {
                     }));
                 }
             }
+            if has_room && fact.kind == Kind::HeldBack {
+                let still_full = full.iter().filter(|subtree| fact.chain.holds(subtree));
+                below.extend(still_full.map(|subtree| Awaited::held_back(subtree.clone(), fact.cause)));
+            }
             if !is_over {
                 list.facts.push(fact);
             } else if fact.is_above_version_in_force(&trust)? {

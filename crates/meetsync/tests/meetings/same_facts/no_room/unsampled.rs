@@ -111,6 +111,40 @@ fn the_teams_of_which_it_has_seen_no_removal_wait_for_one_period() {
 }
 
 #[test]
+fn a_team_that_is_still_full_does_not_share_the_period_of_its_region() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 20);
+    let (top, full) = (&net.teams[0][0], scene.admins[0].clone());
+    scene.decline(&net.teams[17][4], &scene.admins[1..9]);
+    scene.raise();
+    scene.history.extend(junk(&net, &full, TEAM_BYTES));
+    scene.depot.hear(&scene.history);
+    net.clock.advance(settings().stale_after);
+    scene.depot.hear(&[]);
+    scene.history.push(raise(top, &full));
+    net.clock.advance(Duration::from_secs(1));
+    scene.depot.hear(&scene.history);
+    assert_eq!([&full, &scene.admins[19]].map(|it| scene.depot.version(&it.scope)), [None, Some(1)]);
+}
+
+#[test]
+fn a_removal_two_levels_below_a_declined_admin_is_awaited() {
+    let net = Network::new();
+    let mut scene = Scene::new(&net, 1);
+    let team = scene.admins[0].scope.clone();
+    let admin = net.admin(&net.teams[0][0], &team.to_string());
+    let deputy = net.admin(&admin, &team.to_string());
+    let news = [admin.enrollment(), deputy.enrollment(), net.roster(&deputy, 2, &[])];
+    let carrier = net.device(&net.teams[17][4], &[&scene.history[..], &news].concat());
+    scene.depot.meet(&carrier);
+    scene.history.push(admin.enrollment());
+    scene.raise();
+    assert_eq!(scene.depot.version(&team), None);
+    scene.depot.meet(&carrier);
+    assert_eq!(scene.depot.version(&team), Some(2));
+}
+
+#[test]
 fn a_few_rosters_stop_only_their_own_teams() {
     let net = Network::new();
     let mut scene = Scene::new(&net, 20);
