@@ -951,7 +951,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11020](bug-11020-a-deleted-ballast-grows-back-at-once.md) | A deleted ballast grows back into the last free block | fixed. |
 | [11021](bug-11021-a-thawed-disk-says-yes-before-the-revocation.md) | A device says yes at the thaw of its disk, before it has read the revocation | fixed. |
 | [11022](bug-11022-a-stand-in-marker-treats-an-admin-as-revoked.md) | A stand-in marker treats an honest admin as revoked | open (wrong answer) |
-| [11023](bug-11023-a-start-of-the-previous-release-ends-a-quiet-wait.md) | One start of release 0.3.0 ends the wait for a lost roster | open (wrong yes) |
+| [11023](bug-11023-a-start-of-the-previous-release-ends-a-quiet-wait.md) | One start of release 0.3.0 ends the wait for a lost roster | fixed. |
 | [11024](bug-11024-a-provisioning-on-failing-disks-opens-the-gap.md) | A provisioning during which both disks fail leaves the gap open | fixed. |
 | [11025](bug-11025-a-handover-keeps-a-quiet-wait-alive.md) | A handover keeps the wait for a lost roster alive | fixed. |
 | [11026](bug-11026-a-refusal-names-a-declined-revocation.md) | A refusal names a declined revocation that the judge cannot explain | fixed. |

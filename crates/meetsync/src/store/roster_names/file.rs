@@ -81,6 +81,7 @@ impl SecondHead {
             }
         };
         summary.has_hole |= is_marked;
+        summary.upgrade(store);
         let file = match self.disk.open(ACKNOWLEDGEMENT) {
             // The store works without the file.
             Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(ACKNOWLEDGEMENT).ok(),

@@ -12,7 +12,7 @@ pub(super) const FRAMES_AT: u64 = 128;
 const SLACK_BYTES: u64 = 256 << 10;
 /// Only a file that cannot be folded grows so far.
 pub(super) const MAX_BYTES: u64 = 64 << 20;
-/// These stand in place of a store's id. Release 0.3.0 takes either for another store, and so checks too.
+/// These stand in place of a store's id.
 const UNKNOWN_STORE: StoreId = StoreId::MAX;
 const UNPROVEN_STORE: StoreId = StoreId::MAX - 1;
 
@@ -39,12 +39,22 @@ pub(in crate::store) struct Summary {
     /// Where the frames end, and where they ended after the last fold.
     pub(super) end: u64,
     pub(super) folded_end: u64,
+    /// False if release 0.3.0 has written it, which gives up a lost roster after a period.
+    pub(super) awaits_for_good: bool,
 }
 
 impl Summary {
     /// That of a file without names, against which `store` needs no check.
     pub(super) fn blank(network: NetworkId, store: StoreId) -> Self {
-        Self { network, checked_store: store, has_hole: false, end: FRAMES_AT, folded_end: FRAMES_AT }
+        let (end, folded_end) = (FRAMES_AT, FRAMES_AT);
+        Self { network, checked_store: store, has_hole: false, end, folded_end, awaits_for_good: true }
+    }
+
+    /// Has `store` await again the rosters that an earlier release has given up.
+    pub(super) fn upgrade(&mut self, store: StoreId) {
+        if !std::mem::replace(&mut self.awaits_for_good, true) {
+            self.demand(store, Check::NamesOnly);
+        }
     }
 
     pub fn check(&self, store: StoreId) -> Check {

@@ -300,6 +300,21 @@ fn a_store_that_an_earlier_release_has_put_in_place_is_checked_against_the_names
     assert_eq!(stage.answer(), Awaited);
 }
 
+/// Release 0.3.0 drops the list of awaited facts after a period, and its summary lacks the last field.
+#[test]
+fn a_removal_that_the_previous_release_has_given_up_is_awaited_again() {
+    const SUMMARY_END: usize = 124;
+    let stage = Stage::provisioned();
+    assert_eq!(stage.answer(), Awaited);
+    [&stage.store, &stage.second].into_iter().for_each(|disk| disk.remove("awaited").unwrap());
+    stage.second.corrupt(FILE, |bytes| {
+        *bytes[..SUMMARY_END].iter_mut().rfind(|byte| **byte != 0).unwrap() = 0;
+        let checksum = crc32fast::hash(&[&bytes[20..24], &[0; 4], &bytes[..SUMMARY_END]].concat());
+        bytes[SUMMARY_END..][..4].copy_from_slice(&checksum.to_le_bytes());
+    });
+    assert_eq!(stage.answer(), Awaited);
+}
+
 #[test]
 fn a_removal_that_the_second_folder_could_not_even_flag_opens_the_gap_after_a_wipe() {
     for (is_mended_first, expected) in [(false, Gap), (true, Awaited)] {
