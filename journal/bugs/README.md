@@ -1049,7 +1049,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11904](bug-11904-heads-start-again-at-the-first-page.md) | Heads start again at the first page in each meeting | open (stall) |
 | [11905](bug-11905-harmless-rosters-push-removals-off-the-list.md) | Rosters that drop nobody push real removals off the list of the latest | open (stall) |
 | [11906](bug-11906-a-team-in-conflict-waits-for-the-backlog.md) | A team whose highest version is in conflict waits for the whole backlog | open (stall) |
-| [11907](bug-11907-turnover-makes-meetings-grow.md) | Ordinary turnover makes the cost of a meeting grow with the store | open (stall) |
+| [11907](bug-11907-turnover-makes-meetings-grow.md) | Ordinary turnover makes the cost of a meeting grow with the store | fixed. |
 | [11908](bug-11908-short-meetings-bring-little-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | open (stall) |
 | [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | open (stall) |
 | [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
@@ -1071,6 +1071,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12105](bug-12105-made-up-teams-hide-cut-off-teams.md) | A stolen admin's made-up teams hid cut-off teams from `fleet` | fixed. |
 | [12106](bug-12106-list-devices-reads-every-team.md) | `list devices --scope` reads the teams of every region | open (cost) |
 | [12200](bug-12200-the-leader-does-not-hear-of-a-solved-flood.md) | The leader does not hear of a flood that the follower has solved around | fixed. |
+| [12201](bug-12201-known-keys-that-a-carrier-calls-a-flood-cross-late.md) | Revocations inside what a carrier calls a flood cross late | open (cost) |
 | [12250](bug-12250-a-test-of-heads-could-hang.md) | A test of many callers could hang for ever | fixed. |
 | [12300](bug-12300-turnover-makes-meetings-grow.md) | Ordinary turnover made the cost of a meeting grow with the store | fixed. |
 | [12301](bug-12301-a-change-still-costs-a-round.md) | After years of turnover, any new fact still costs two devices a round of names | open (stall) |
@@ -1087,5 +1088,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12551](bug-12551-a-false-alarm-after-a-second-folder-missed-revocations.md) | A false alarm after a second folder has missed revocations | fixed. |
 | [12552](bug-12552-a-test-starts-before-its-program-is-built.md) | A test starts before the program that it runs is built | fixed. |
 | [12553](bug-12553-a-caller-that-steps-back-hands-over-less.md) | In a crowd, a caller that steps back hands over less | open (stall) |
+| [12554](bug-12554-a-removal-two-levels-below-a-declined-admin.md) | A removal two levels below a declined admin leaves no trace | fixed. |
+| [12555](bug-12555-a-regions-wait-runs-out-while-a-team-is-full.md) | A region's wait runs out while one of its teams is still full | fixed. |
 
 <!-- to here -->
