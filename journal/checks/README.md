@@ -117,3 +117,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [repeating-the-real-run](repeating-the-real-run.md) | How often the history checker's short run fails by chance, and why |
 | [changed-tests-after-0.3.0](changed-tests-after-0.3.0.md) | The tests, judges and promises that changed after release 0.3.0: three excuses narrowed, and what is still too loose |
 | [fixes-after-0.3.0-counted](fixes-after-0.3.0-counted.md) | How many bugs the first fixes after release 0.3.0 ended and bred, and what was not measured |
+| [speed-after-0.3.0-counted](speed-after-0.3.0-counted.md) | The same for the work on speed that followed |
