@@ -1090,5 +1090,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12553](bug-12553-a-caller-that-steps-back-hands-over-less.md) | In a crowd, a caller that steps back hands over less | open (stall) |
 | [12554](bug-12554-a-removal-two-levels-below-a-declined-admin.md) | A removal two levels below a declined admin leaves no trace | fixed. |
 | [12555](bug-12555-a-regions-wait-runs-out-while-a-team-is-full.md) | A region's wait runs out while one of its teams is still full | fixed. |
+| [12556](bug-12556-an-announcement-tries-every-long-revocation.md) | An announcement tries every revocation that is too long for it | fixed. |
 
 <!-- to here -->

@@ -12,4 +12,4 @@ A region and one of its teams were both full, and a carrier held back a removal 
 
 **Test.** `a_team_that_is_still_full_does_not_share_the_period_of_its_region`.
 
-**Cost.** That team stays refused after its own raise until the carrier has been met, or for one period.
+**Cost.** That team stays refused after its own raise until the carrier has been met, or for one period. That holds even if the carrier has been revoked since, because a retired honest carrier looks the same. So a thief who has brought real rosters into a full region can cost an honest full team one period, after her own revocation. An independent check showed that in 3 of 3 runs.

@@ -1,10 +1,10 @@
 # The work on speed after release 0.3.0, counted
 
-This follows [the count of the first fixes](fixes-after-0.3.0-counted.md). It counts the bug files numbered from 12200 to 12555, by their status lines on 2027-01-10. [The timing](../results/against-0.3.0.md) has the figures.
+This follows [the count of the first fixes](fixes-after-0.3.0-counted.md). It counts the bug files numbered from 12200 to 12556, by their status lines on 2027-01-10. [The timing](../results/against-0.3.0.md) has the figures.
 
 | | bugs |
 | --- | --- |
-| Filed | 20, of which 13 are fixed and 7 open |
+| Filed | 21, of which 14 are fixed and 7 open |
 | Earlier ones fixed | 11013, 11015, 11016, 11017, 11018, 11021, 11023, 11024, 11026, 11919 and 9400. Also 11907, which is 12300 |
 | Earlier ones closed, with a rest that stays open | 11807 (12452), 11912 (12451) and 11913 (12450) |
 | Earlier ones narrowed | 11215, 11022, 12106 and 2353 |
@@ -12,7 +12,7 @@ This follows [the count of the first fixes](fixes-after-0.3.0-counted.md). It co
 
 The wrong yeses that are open are 3, 13, 146, 481, 7201, 9900, 10801, 11215, 11600, 12400, 12450, 12451 and 12452.
 
-Four independent checks tried the changes on real daemons. They found bugs 12201, 12302, 12401, 12402, 12453, 12551, 12553, 12554 and 12555.
+Five independent checks tried the changes on real daemons. They found bugs 12201, 12302, 12401, 12402, 12453, 12551, 12553, 12554 and 12555.
 
 ## Bred by these changes
 
@@ -21,9 +21,11 @@ Four independent checks tried the changes on real daemons. They found bugs 12201
 | Fixed | 12200, 12302, 12401 and 12551 |
 | Open | 12201, which is narrowed, and 12553 |
 
+The fix of 12555 also lets a revoked thief cost an honest full team one period of refusals. Its file has that as a cost.
+
 ## Not checked by anyone else
 
-The corrections of 12201, 12551, 12554 and 12555 were tried only with the scripts that had found them. The new format, the spare file's last form, and the tests that were changed for the crowd of callers had no second reader.
+The fix of 12556, and the second correction of 12551.
 
 ## Not done
 

@@ -103,8 +103,10 @@ impl Copies {
                 let judged = contents.of_kind(REVOCATIONS).filter(|it| !it.is_unjudged());
                 judged.filter_map(|it| revoked_name(&it.revocation()?)).collect()
             });
-            // A file that has the last of those has the earlier ones too.
-            self.label.loss.is_uncopied |= marked.last_missed.iter().any(|name| !held.contains(name));
+            // A file that has the last of those, or its name, has the earlier ones too.
+            let is_named = |name| contents.of_kind(NAMES).any(|it| it.names().contains(name));
+            self.label.loss.is_uncopied |=
+                marked.last_missed.iter().any(|it| !held.contains(it) && !is_named(it));
             for record in marked.records {
                 let names = record.names().iter().filter(|name| !held.contains(*name)).copied().collect_vec();
                 records_of(&names, record.origin).for_each(|record| contents.push(record));
