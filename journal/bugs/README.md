@@ -1091,5 +1091,8 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12554](bug-12554-a-removal-two-levels-below-a-declined-admin.md) | A removal two levels below a declined admin leaves no trace | fixed. |
 | [12555](bug-12555-a-regions-wait-runs-out-while-a-team-is-full.md) | A region's wait runs out while one of its teams is still full | fixed. |
 | [12556](bug-12556-an-announcement-tries-every-long-revocation.md) | An announcement tries every revocation that is too long for it | fixed. |
+| [12557](bug-12557-a-wait-that-the-simulator-cannot-explain.md) | A wait about a key that the simulator cannot explain | open (cost) |
+| [12558](bug-12558-an-event-is-skipped-in-the-real-run.md) | The list of events skipped a fact | open (wrong answer) |
+| [12559](bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md) | A new device is only partly stale after its one witness is cut off | open (cost) |
 
 <!-- to here -->
