@@ -4,6 +4,84 @@ These are the timings of the work that followed release 0.3.0 (`bb997f42`). Each
 
 Several rows ran side by side, each on cores of its own. The stores of `late`, `export` and `import` lay in memory, and all others on ext4. Round trips are those of the slowest 1%.
 
+## The final timing
+
+The seeds were 820401 to 820403. The host withheld 734 seconds of processor time in the release's third run, and 177 in the new code's second run of the two rows beside thieves. No run was repeated. Two fixes and format 17 came after `4e150797`, and were not timed.
+
+| each run, in the order of the seeds | `bb997f42` | `4e150797` | target |
+| --- | --- | --- | --- |
+| 1 to 4 keys, round trips | 0.94, 0.96, 0.96 | 0.92, 0.97, 0.95 | 0.9 |
+| 1 to 4 keys, on a phone's flash, round trips | 1.24, 1.30, 1.31 | 1.19, 1.24, 1.24 | 1.1 |
+| 1 key beside 1 to 30 thieves, round trips | 0.98, 0.99, 0.99 | 1, 1.31, 0.98 | 1.2 |
+| 25 keys, round trips | 2.58, 2.46, 2.68 | 2.48, 2.38, 2.49 | 2.1 |
+| 25 keys beside those thieves, round trips | 2.48, 2.45, 2.47 | 2.41, 2.85, 2.39 | 2.5 |
+| 200 keys, round trips | 6, 5.90, 7.50 | 5.23, 5.16, 5.31 | 4.5 |
+| `late`: round trips until all revocations are in force, the slowest 1% | 4.33, 4.31, 4.62 | 2.32, 2.73, 3.55 | 2.2 |
+| `late`: the same on the weak link | 3.87, 3.87, 4.68 | 2.34, 2.19, 2.26 | 2.3 |
+| `late`: meetings whose revocations all come in the first flight, if only the newest 24 differ, % | 51.5, 21.5, 47.9 | 51.5, 21.5, 47.9 |  |
+| `late`: CPU ms of one side | 302, 261, 332 | 197, 168, 188 | 125 |
+| 150 facts each way, CPU ms | 60.9, 56.4, 72 | 61.7, 58, 61.4 | 35 |
+| 150 facts each way, fsyncs | 15.9, 15.8, 17.5 | 16.3, 15.8, 17.1 | 12 |
+| one revocation, CPU ms | 39.7, 25, 28.6 | 34.4, 22.4, 21.3 |  |
+| one revocation, fsyncs | 15.5, 14.5, 14.4 | 15.5, 14.5, 14.4 |  |
+| nothing to swap, CPU ms | 5.55, 4.85, 6.26 | 5.69, 5.32, 5.52 |  |
+| nothing to swap, fsyncs | 0, 0, 0 | 0, 0, 0 |  |
+| 500 revocations from one depot to 500 callers, s | 17.5, 17.7, 24.2 | 13.7, 15.8, 15 | 8 |
+| the slowest 1% of that depot's API meanwhile, ms | 4.37, 4.38, 6.98 | 4.32, 4.92, 4.32 | 50 |
+| filling an empty device by `import`, s | 119, 116, 147 | 112, 109, 113 | 50 |
+| a question to the Rust library, CPU µs | 4.20, 3.15, 4.43 | 4.53, 3.71, 4.19 | 20 |
+| a question by the local API, the daemon's CPU µs | 143, 141, 188 | 164, 160, 163 | 60 |
+| a start and its first meeting, ms | 89.2, 75.2, 93.9 | 83.9, 78.5, 87.3 | 60 |
+| a start until idle, CPU ms | 140, 137, 159 | 146, 148, 146 |  |
+| a cold start and its first meeting, ms | 487, 563, 649 | 459, 424, 460 |  |
+| a cold start and its first meeting, MiB read | 21.6, 21.0, 21.2 | 21.6, 21.0, 21.2 | 16 |
+| a cold start until idle, MiB read | 91.3, 90.5, 90.9 | 91.3, 90.5, 90.9 | 16 |
+| `export`, s | 14.8, 13.6, 21.3 | 14.2, 13.7, 14.3 | 15 |
+| `import`, MiB | 52.7, 54.8, 51.2 | 55.0, 52.6, 51.5 | 64 |
+| `export`, MiB | 36.4, 39.7, 40.4 | 36.3, 39.2, 39.7 | 64 |
+
+**Every target for `late`, the bursts without thieves, the everyday meeting and the 500 callers is missed.** The share in the first flight is the release's for each seed, as it should be.
+
+With half of the devices on the release, and 96 meetings on 6 cores, the slowest meeting of `late` took 3.99, 7.63 and 4.87 round trips on the standard link, and 5.84, 3.16 and 4.04 on the weak one. The medians on the standard link were 1.92, 2.25 and 2.07. The 7.63 and the 5.84 are worse than the release's own slowest 1%, and were not traced.
+
+### Where the time goes in `late` now
+
+This is `4e150797`, over the 576 meetings of its three runs. [The earlier table](#where-the-time-went-in-late-before-the-work-on-it) explains the rows and the limit.
+
+| mean ms | standard link: typical | slowest 1% | weak link: typical | slowest 1% |
+| --- | --- | --- | --- | --- |
+| meetings | 43 | 5 | 17 | 2 |
+| **until the last revocation is in force** | 85.7 | 164 | 189 | 276 |
+| the limit for so many keys | 30.7 | 94.0 | 73.8 | 262 |
+| until the giver has spoken | 1.70 | 2.72 | 1.64 | 1.65 |
+| on the link: half a round trip and airtime | 44.9 | 79.3 | 137 | 204 |
+| late in the lab's radio or network | 0.06 | 0 | 0 | 0 |
+| further round trips, and the peer's work | 33.0 | 73.4 | 44.3 | 60 |
+| waiting for a processor | 0.43 | 1.36 | 0.69 | 0.50 |
+| verifying | 0.21 | 0.44 | 0.22 | 1.15 |
+| other computing | 1.13 | 1.48 | 1.03 | 3.70 |
+| on disk | 3.12 | 4.16 | 3.21 | 3.30 |
+| asleep otherwise | 0 | 0 | 0.06 | 0 |
+| until the lab has heard | 1.03 | 1 | 0.94 | 2.10 |
+| keys carried | 6.37 | 20.8 | 5.12 | 29.5 |
+| newer revocations than the oldest of those | 136 | 226 | 115 | 280 |
+| % with a taker that is new to the flood | 6.98 | 0 | 5.88 | 50 |
+| junk facts that differ | 1,212 | 2,046 | 951 | 2,420 |
+| **the whole of those meetings** | 1,645 | 1,574 | 2,567 | 3,018 |
+| on the air | 1,318 | 1,243 | 2,072 | 2,600 |
+| one side's threads: waiting for the link or the peer | 1,521 | 1,422 | 2,480 | 2,947 |
+| one side's threads: waiting for a processor | 40.4 | 44.3 | 20.3 | 23.9 |
+| one side's threads: verifying | 19.9 | 18.5 | 7.96 | 11 |
+| one side's threads: other computing | 91.0 | 145 | 50.8 | 68.8 |
+| one side's threads: on disk | 58.9 | 67.3 | 32.7 | 40.8 |
+| one side's threads: asleep otherwise | 2.08 | 2.94 | 1.19 | 1.60 |
+| one side's processor, until it is idle | 163 | 231 | 88.7 | 163 |
+
+- **A typical revocation now takes 86 ms in place of 142, and the slowest 1% take 164 in place of 259.** The release's figures are from the same seeds.
+- **The devices still mostly wait.** Computing and the disk are 7 ms of the slowest 164.
+- **The last are last because they carry many keys and wait for a further flight.** They carry 21 keys against the usual 6. None of them on the standard link is a first contact with the flood any more.
+- **The tail is worse than `29d03849` showed on other seeds,** which was 2.22 to 2.35. Whether the seeds or the later changes to the opening cause that was not traced.
+
 ## What the first fixes cost
 
 `a1da6a2e` has the first batch of fixes after the release. The seeds were 820101 to 820103.
@@ -116,4 +194,4 @@ A world of 12 million was measured instead, once, at `29d03849`, by `python3 scr
 | one question by the local API, to an idle device | 0.64; 1.04; 16.5 | 0.65; 1.16; 16.2 |
 | revoking a device, and the meeting that carries it | 25.7; 57.5; 17.0 | **58.5; 264**; 16.0 |
 
-Every answer was right, and only the revocation grew with the store.
+Every answer was right, and only the revocation and the CPU of a start grew with the store. The revoked devices had signed four times as many facts in the larger world, so the cost may follow their own history. That was not traced.

@@ -16,14 +16,16 @@ from figures import (
     BACKLOGS,
     BY_NAME,
     CALLS,
+    CURRENT_NAME,
     DEVICE,
     DIFFERENCES,
     FIRST,
     JOBS,
+    LATE,
     MEETINGS,
     MEMORY,
-    NEW_NAME,
     OLD_NAME,
+    RELEASE_NAME,
     REVOCATIONS,
     SCENARIOS,
     UNITS,
@@ -68,31 +70,33 @@ def figure_table(runs: Runs, figures: list[Figure], unit: str = "") -> str:
     """Rows that were not measured are left to `not_measured`."""
     rows = []
     for figure in figures:
-        new, old = runs.pair(figure.name)
-        if not new:
+        current, release, old = runs.versions(figure.name)
+        if not release:
             continue
         first = runs.series(figure.name, [FIRST])
-        where = dict.fromkeys(f"{len(series.values)} on {series.machine}" for series in (new, old, first) if series)
+        where = dict.fromkeys(f"{len(series.values)} on {series.machine}" for series in (current, release, old, first) if series)
         bounds = ["" if bound is None else f"{bound:,g}" for bound in (figure.limit, figure.target)]
-        rows.append([figure.words, bold(cell(new), new.misses(figure)), usual(new), cell(old), cell(first), *bounds, "; ".join(where)])
-    return filled_columns([unit, NEW_NAME, "its median meeting", OLD_NAME, "first version", "limit", "target", "runs"], rows)
+        judged_cells = [bold(cell(series), series and series.misses(figure)) for series in (current, release)]
+        rows.append([figure.words, *judged_cells, cell(old), cell(first), usual(current or release), *bounds, "; ".join(where)])
+    head = [unit, CURRENT_NAME, RELEASE_NAME, OLD_NAME, "first version", "median meeting", "limit", "target", "runs"]
+    return filled_columns(head, rows)
 
 
 def variants(runs: Runs, names: list[str]) -> str:
     """A column for each variant, as `--variant` has named it in the records."""
     figures = [*REVOCATIONS, *BACKLOGS, *MEMORY]
     words = [figure.words + ", MiB" * (figure in MEMORY) for figure in figures]
-    rows = [[cell(runs.series(figure.name, runs.commits, name)) for name in names] for figure in figures]
+    rows = [[cell(runs.series(figure.name, runs.release, name)) for name in names] for figure in figures]
     return filled_columns(["", *names], [[label, *row] for label, row in zip(words, rows, strict=True) if any(row)])
 
 
 def small_store(runs: Runs) -> str:
     rows = [[figure.words, *map(cell, runs.pair(f"small-{figure.name}"))] for figure in CALLS]
-    return filled_columns(["with 100,000 facts", NEW_NAME, OLD_NAME], [row for row in rows if row[1]])
+    return filled_columns(["with 100,000 facts", RELEASE_NAME, OLD_NAME], [row for row in rows if row[1]])
 
 
-def score(runs: Runs) -> str:
-    verdicts = [new.misses(figure) for name, figure in BY_NAME.items() if figure.target and (new := runs.pair(name)[0])]
+def score(runs: Runs, commits: list[str]) -> str:
+    verdicts = [series.misses(figure) for name, figure in BY_NAME.items() if figure.target and (series := runs.series(name, commits))]
     return f"{verdicts.count(False)} of the {len(verdicts)}"
 
 
@@ -151,11 +155,13 @@ def fleet(folder: Path) -> str:
 
 def write() -> None:
     about = tomllib.loads((RESULTS / "page.toml").read_text())
-    runs = Runs(RESULTS / "runs.jsonl", about["commits"])
-    plots.against_targets(runs, REVOCATIONS, RESULTS / "revocations.svg")
+    runs = Runs(RESULTS / "runs.jsonl", about["current"], about["release"])
+    plots.against_targets(runs, [*REVOCATIONS, *LATE], RESULTS / "revocations.svg")
     plots.against_targets(runs, [*MEETINGS, *BACKLOGS, *CALLS, *DEVICE, *JOBS], RESULTS / "costs.svg")
     text = Template(Path(__file__).with_name("page.template").read_text()).substitute(
-        score=score(runs),
+        current_score=score(runs, runs.current),
+        release_score=score(runs, runs.release),
+        late=figure_table(runs, LATE),
         revocations=figure_table(runs, REVOCATIONS, "round trips"),
         mixed=variants(runs, ["0.3.0 dials 0.2.0", "0.2.0 dials 0.3.0"]),
         scenarios=figure_table(runs, SCENARIOS),

@@ -3,13 +3,13 @@
 from pathlib import Path
 
 import matplotlib
-from figures import AGES, DIFFERENCES, NEVER, NEW_NAME, OLD_NAME, WAYS, Figure
+from figures import AGES, CURRENT_NAME, DIFFERENCES, NEVER, OLD_NAME, RELEASE_NAME, WAYS, Figure
 from matplotlib import figure as drawing
 from runs import Runs
 
 # The same data must give the same file, and its text stays text.
 matplotlib.rcParams.update({"svg.hashsalt": "meetsync", "svg.fonttype": "none", "font.size": 9})
-BLUE, GREY, ORANGE = "#0b62a4", "#999999", "#d9730d"
+BLUE, GREEN, GREY, ORANGE = "#0b62a4", "#1a8f4c", "#999999", "#d9730d"
 
 
 def against_targets(runs: Runs, figures: list[Figure], file: Path) -> None:
@@ -17,8 +17,8 @@ def against_targets(runs: Runs, figures: list[Figure], file: Path) -> None:
     plot = drawing.Figure(figsize=(9, 1 + 0.22 * len(rows)), layout="constrained")
     axes, marks = plot.subplots(), {}
     for row, (figure, target) in enumerate(rows):
-        new, old = runs.pair(figure.name)
-        for series, name, colour in [(old, OLD_NAME, GREY), (new, NEW_NAME, BLUE)]:
+        current, release, old = runs.versions(figure.name)
+        for series, name, colour in [(old, OLD_NAME, GREY), (release, RELEASE_NAME, BLUE), (current, CURRENT_NAME, GREEN)]:
             if series and NEVER not in series.judged:
                 values = [series.median, *series.judged]
                 middle, *each = (target / value if figure.more_is_better else value / target for value in values)
@@ -31,7 +31,7 @@ def against_targets(runs: Runs, figures: list[Figure], file: Path) -> None:
     axes.minorticks_off()
     axes.set_yticks(range(len(rows)), [figure.words.replace("`", "") for figure, _ in rows])
     axes.grid(alpha=0.25)
-    plot.legend(list(marks.values()), list(marks), loc="outside upper right", ncols=2, frameon=False)
+    plot.legend(list(marks.values()), list(marks), loc="outside upper right", ncols=len(marks), frameon=False)
     plot.savefig(file, metadata={"Date": None, "Creator": None})
 
 

@@ -32,11 +32,12 @@ class Series:
 
 
 class Runs:
-    def __init__(self, file: Path, commits: list[str]) -> None:
-        """`commits` are those that stand for the release."""
-        self.commits, self.records = commits, [json.loads(line) for line in file.read_text().splitlines()]
+    def __init__(self, file: Path, current: list[str], release: list[str]) -> None:
+        """The lists have the commits that stand for the current code, and for the latest release."""
+        self.current, self.release = current, release
+        self.records = [json.loads(line) for line in file.read_text().splitlines()]
         for record in self.records:
-            if record["commit"] not in (*commits, BASELINE, FIRST) or record["facts"] != FULL_WORLD:
+            if record["commit"] not in (*current, *release, BASELINE, FIRST) or record["facts"] != FULL_WORLD:
                 raise SystemExit(f"{file} has a run of {record['commit']} with {record['facts']} facts, which is not for this page")
 
     def series(self, name: str, commits: list[str], variant: str | None = None) -> Series | None:
@@ -50,4 +51,8 @@ class Runs:
 
     def pair(self, name: str) -> tuple[Series | None, Series | None]:
         """The release's, and the baseline's."""
-        return self.series(name, self.commits), self.series(name, [BASELINE])
+        return self.series(name, self.release), self.series(name, [BASELINE])
+
+    def versions(self, name: str) -> tuple[Series | None, Series | None, Series | None]:
+        """The current code's, and then those."""
+        return self.series(name, self.current), *self.pair(name)
