@@ -29,6 +29,12 @@ The fix of 12555 also lets a revoked thief cost an honest full team one period o
 
 The fix of 12556, and the second correction of 12551.
 
+## Seen in the final timing, and not traced
+
+- The slowest 1% of `late` took 2.22 to 2.35 round trips before bug 12201 was narrowed, and 2.32, 2.73 and 3.55 after it. The seeds differ, but that fix is the likely cause.
+- The slowest meeting of a mixed pair took 7.63 in one run, which is worse than two devices of 0.3.0.
+- A question through the API took 163 µs in place of 143, and a depot beside 500 callers held 174 MiB in place of 144.
+
 ## Not done
 
 - The comparison of many kept spans (bugs 8903 and 6200) is a patch that was never compiled. Bug 2454 was only read.
