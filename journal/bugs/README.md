@@ -48,7 +48,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [13](bug-13-revocations-left-behind.md) | A revocation stayed behind if its key had no live enrollment | open (wrong yes) |
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
-| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | limit E |
+| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | open (wrong answer) |
 | [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | limit B |
 | [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
 | [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
@@ -111,9 +111,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [75](bug-75-events-that-seem-skipped.md) | The history checker said that events were skipped | fixed |
 | [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
 | [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | limit A |
-| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | limit C |
+| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | open (loss) |
 | [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | open (stall) |
-| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | limit A |
+| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | open (wrong answer) |
 | [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | limit C |
 | [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | no bug: the strength of a checksum, which the manual states |
 | [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
@@ -418,7 +418,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ended every meeting before the revocations had crossed | fixed by the home |
 | [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair was handed no revocation of a subkey, and no orphan | limit A |
-| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | limit A |
+| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crossed without the revocation in the spare | open (wrong yes) |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refused writes but showed room went on allowing a removed member | fixed |
@@ -463,7 +463,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1012](bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
 | [1013](bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
 | [1014](bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
-| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | limit C |
+| [1015](bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open (wrong yes) |
 | [1016](bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
 | [1017](bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
 | [1018](bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | fixed |
@@ -493,7 +493,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1290](bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open (cost) |
 | [1291](bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
 | [1310](bug-1310-orphans-in-memory.md) | Memory grows with the orphans | open (cost) |
-| [1320](bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A key that was revoked in a scope that is not kept | limit H |
+| [1320](bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A key that was revoked in a scope that is not kept | open (wrong yes) |
 | [1340](bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
 | [1341](bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open (stop) |
 | [1390](bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
@@ -509,7 +509,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [1508](bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open (cost) |
 | [1520](bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signs a bulletin | fixed |
 | [1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree silenced every rebooted coordinator | fixed |
-| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop left an outdated note at rest | limit A |
+| [1522](bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop left an outdated note at rest | open (wrong yes) |
 | [1523](bug-1523-the-fleet-view-makes-up-damage.md) | The fleet view made up damage | fixed |
 | [1540](bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
 | [1541](bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open (stall) |
@@ -607,10 +607,10 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2350](bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
 | [2351](bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
 | [2352](bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | fixed |
-| [2353](bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | limit A |
+| [2353](bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | open (wrong yes) |
 | [2354](bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open (stall) |
 | [2355](bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
-| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | limit H |
+| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | open (wrong yes) |
 | [2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
 | [2402](bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
 | [2403](bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
@@ -729,7 +729,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3381](bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
 | [3382](bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
 | [3383](bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that caught up after an admin fell called its lists complete | fixed |
-| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | limit A |
+| [3384](bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open (wrong yes) |
 | [3385](bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | fixed |
 | [3400](bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | fixed |
 | [3401](bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
@@ -765,7 +765,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [4257](bug-4257-an-apps-code-lacks-the-earlier-key.md) | An app's QR code left out a stolen tablet's earlier key | fixed |
 | [4258](bug-4258-an-apps-request-passes-for-a-newcomers.md) | An app's request for a second sponsor passed for a newcomer's | fixed |
 | [4259](bug-4259-revoked-while-the-key-store-waits.md) | A revoked tablet was rescued if its revocation came while the key store waited | fixed |
-| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | limit D |
+| [4260](bug-4260-a-bulletin-clears-an-orphan.md) | A bulletin cleared a key that its signer held revoked | open (wrong yes) |
 | [4261](bug-4261-an-orphan-dials-nobody.md) | A revocation that came before its enrollment dialed nobody | fixed |
 | [4262](bug-4262-the-consoles-codes-leave-some-out.md) | "Show them all as a QR code" left out revocations | fixed |
 | [4263](bug-4263-a-moved-app-is-deaf.md) | An app that had moved could not read datagrams until it met its sponsor | fixed |
@@ -825,7 +825,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [5101](bug-5101-a-second-sponsor-takes-a-revoked-guardian.md) | A second sponsor took a guardian that it knew to be revoked | fixed |
 | [5102](bug-5102-one-guardian-stops-a-batch.md) | One fallen guardian stopped a whole batch after its rosters were signed | fixed |
 | [5103](bug-5103-a-handover-ignores-an-awaited-roster.md) | A handover was called complete while a roster of the leaver was awaited | fixed |
-| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | limit A |
+| [5104](bug-5104-a-failed-move-loses-its-subkeys-revocations.md) | After a move failed on a full disk, the next request lacked the subkeys' revocations | open (wrong yes) |
 | [5105](bug-5105-a-provisioning-forgets-a-compaction.md) | A provisioned store forgot that it had been compacted | fixed |
 | [5260](bug-5260-a-remnant-after-a-failed-read.md) | The judge took a remnant for a lost fact | fixed |
 | [5261](bug-5261-doubted-keys-are-read-at-every-step.md) | A meeting looked up the doubted keys at every step | fixed |
@@ -965,7 +965,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11107](bug-11107-a-witness-vouches-beyond-64-rosters.md) | A witness that awaited over 64 rosters vouched for the others | fixed. |
 | [11108](bug-11108-a-wiped-phone-awaits-a-former-head.md) | A wiped phone waited for a roster that no meeting brings | fixed. |
 | [11109](bug-11109-false-words-after-a-wipe.md) | After a wipe, `fact_awaited` blamed a lack of room or damage | fixed. |
-| [11110](bug-11110-an-unnamed-removal-is-given-up.md) | A removal that the device cannot name is given up after a period | limit A |
+| [11110](bug-11110-an-unnamed-removal-is-given-up.md) | A removal that the device cannot name is given up after a period | open (wrong yes) |
 | [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | open (stall) |
 | [11200](bug-11200-a-second-folder-in-a-subvolume-misses-revocations.md) | A second folder in a Btrfs subvolume misses revocations and removals | fixed. |
 | [11201](bug-11201-a-snapshot-holds-the-room-for-revocations.md) | With one Btrfs snapshot a full disk takes no revocation, and a restart forgets them | fixed. |
@@ -1094,5 +1094,6 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12557](bug-12557-a-wait-that-the-simulator-cannot-explain.md) | A wait about a key that the simulator cannot explain | open (cost) |
 | [12558](bug-12558-an-event-is-skipped-in-the-real-run.md) | The list of events skipped a fact | open (wrong answer) |
 | [12559](bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md) | A new device is only partly stale after its one witness is cut off | open (cost) |
+| [12800](bug-12800-a-new-disk-forgets-a-removal.md) | A device with a new disk forgets a removal | limit C |
 
 <!-- to here -->

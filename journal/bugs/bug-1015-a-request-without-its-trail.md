@@ -1,6 +1,6 @@
 # Bug 1015: a request without its trail hides the earlier key
 
-Status: limit C. **An app's device moves to a new key, and the only proof of its earlier key is lost.** Its request reached the sponsor without the list of earlier keys, and its folder has no copy of that request. Either the folder was wiped before the device's first meetings, or the app made the request without passing an open device and was killed before it opened one. No admin is then told of the earlier key, unless the app hands the request in again. The device holds the same as one that never had such a proof, and its sponsor received the same bytes.
+Status: open (wrong yes). **An app's device moves to a new key, and the only proof of its earlier key is lost.** Its request reached the sponsor without the list of earlier keys. Then its folder was wiped before its first meetings, or the app had made the request without an open device and was killed before it opened one. No admin is told of the earlier key, which stays trusted. An app that saves the request with its key can hand it in again.
 
 **Found by:** [an independent check](../checks/check-of-the-tools.md), on real processes.
 
@@ -58,3 +58,7 @@ Tests: `test_earlier_keys.py` in the bindings. Cost: one small file after a move
 
 An independent check added a marked test for the other case, a request that is made without the device. It also corrected the status: such a folder still has the old key's store, so it does not look like a newcomer's. It looks like one on which another owner's key was opened, and no admin could act on that.
 The limit holds for the library, not for the app: one that has saved the request with its key, as the manual asks, can hand it in.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 1320: a key that was revoked in a scope that is not kept
 
-Status: limit H. **A thief enrolls a key again that was revoked as a subkey in another scope.** A device that does not keep that scope trusts the key until it meets a whole device that holds the revocation. Two phones that keep only the north hold the same facts whether a key is new, or was revoked in the south. If they refused in both cases, an isolated team could never use a new key.
+Status: open (wrong yes). **A key that was revoked as a subkey in another scope, and is enrolled again.** A device with `keep` that does not keep that scope trusts the key until it meets a whole device that holds the revocation.
 
 A subkey S is enrolled and revoked in the south. Later a live sponsor in the north enrolls S again. Two phones that keep only the north say yes for S, where whole devices with the same meetings would say no.
 It ends at the first meeting with a device that holds the revocation, since that answers the new enrollment with it. This is limit H.
@@ -61,3 +61,7 @@ The test is `a_partial_witness_gives_a_whole_one_no_yes_for_a_key_that_was_revok
 ## No small fix is left
 
 Nothing more was built. The marked test is history 2 itself: its phone gets the enrollment only after its last meeting with the depot. So a rule that passes it without new data from the depot also refuses every fresh key of a team that is alone. New data is the filter above, which a thief can fill.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

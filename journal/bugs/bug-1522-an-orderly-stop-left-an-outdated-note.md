@@ -1,6 +1,6 @@
 # Bug 1522: an orderly stop left an outdated note at rest
 
-Status: limit A. **An app hears a revocation while it can write nothing at all, and is then killed.** Both of its disks take no change, and the memory that outlasts a process takes no write either. After its restart the app answers as it did before it heard the revocation. The new process can read nothing that differs from what it would read after a kill of an idle app.
+Status: open (wrong yes). **An app that can write nothing at all, hears a revocation, and is killed.** It takes `never_restored`, two disks that take no change, and a failed write to the memory that outlasts a process. After its restart the app answers as it did before it heard the revocation. Without `never_restored` it refuses until its next meeting.
 
 A daemon with `never_restored` heard a revocation while every write, rename and removal failed, and refused with `revocation_declined`. Its disks were mended, and it was restarted at once, with SIGTERM, as an operator would.
 It then said that the key was trusted. The note from before the revocation was still there, since only maintenance tried again, every 10 s.
@@ -59,3 +59,7 @@ So it is no guarantee, and the design needs none for a missing, foreign or unwri
 **What is left.** The write of the new mark can fail too, as the flag in `/dev/shm` can. Then nothing that the next process can read has changed, and the only other choice is that no kill at rest resumes. The marked test stages that, and stays.
 
 **Cost.** On Android 10, and in an app that does not call `useProcessMemory`, each kill costs a meeting: [the lab](../decisions/resuming.md#the-share-of-refusals) had 5.1% of refusals within the hour for a phone that never resumes, against 0.4%. So does a process that Android starts for something else in between. That was not measured.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 16: a flood and two rosters of version 7 split the verdicts
 
-Status: limit E. **When a stolen tablet has filled its allowance with subkeys, one device can deny such a subkey while another trusts it.** A device keeps only a bounded amount about that tablet. So it holds the same facts whether an unknown key is one of those subkeys or a stranger's key. If it refused in both cases, one stolen tablet could stop every denial of an unknown key. Revoking the tablet ends the difference.
+Status: open (wrong answer). **A subkey of a stolen tablet that has filled its allowance.** One device can deny such a subkey while another trusts it, where the first should refuse. Revoking the tablet ends the difference.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -106,3 +106,7 @@ So either some such subkey is denied, or a tablet can have nearly every unknown 
 An independent check agrees with this argument, by reading. It forces some bound, and not one as low as eight.
 
 **Refusing instead was built and rejected** (`bug-16-refuse-unknown-keys.patch`). It refuses every unknown key while any device's subtree is full. One stolen tablet with 8 MB of junk then stops that answer on every device that its junk reaches, until it is revoked. `a_stolen_tablet_stops_no_answer_outside_…` fails with it, and so do four tests of `denials.rs`, the marked one among them.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

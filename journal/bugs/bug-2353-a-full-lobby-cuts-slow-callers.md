@@ -1,6 +1,6 @@
 # Bug 2353: a full lobby cuts slow callers before their revocations cross
 
-Status: limit A. **An overloaded depot cuts a caller off before the revocations have crossed.** This can happen when over 512 callers reach the depot at once, or when a thief uses up its memory for meetings. The revocations cross in the caller's next call. Before the handshake, the depot cannot tell an honest caller from a thief. The caller, for its part, holds just what it would hold if the depot had had no news. If it refused after each cut call, anyone who can cut a link could stop its answers.
+Status: open (wrong yes). **An overloaded depot.** When over 512 callers reach a depot at once, or a thief uses up its memory for meetings, it can cut a caller off before the revocations have crossed. The caller goes on trusting those keys until its next call.
 
 **Found by** [an independent check of crowds](../checks/check-of-radio-and-crowds.md). **Partly fixed.** The fix of bug 2301 bred a part of it.
 
@@ -26,3 +26,7 @@ With both, none of the 200 was left behind, in one run with round trips of 600 m
 Its tests are `five_hundred_callers_fit_within_the_usual_limit_on_open_files` and `test_so_does_one_in_a_crowd_of_500`. It adds no refusal. Replayed calls can now hold 256 more threads, and the meetings 29 MiB more memory.
 
 **What is left.** With over 512 callers, or a thief who replays that many calls or uses up the memory, one can still be cut too early, and must call again. So can one that has waited 30 s for a depot whose processor is overloaded. The marked test is `test_so_does_one_among_more_callers_than_there_are_places`, which now has 520 callers.
+
+## Back among the known issues
+
+This case was listed under what no system can do. Only the half that needs a thief was judged forced.

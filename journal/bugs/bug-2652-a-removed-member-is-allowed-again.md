@@ -1,6 +1,6 @@
 # Bug 2652: a removed member is allowed again, although nobody added him
 
-Status: limit F. **A removed member can be allowed again, in two ways.** First, another admin who had not heard of the removal may sign a higher version that lists him. That is a choice of the design, and could be avoided: the highest version wins, and the device sees that a removal was undone and flags it. Second, the admin who removed him may be revoked. Her removal then stops counting, because it has the same bytes as a removal that her thief might have signed. To remove a member for good, revoke the member's key.
+Status: limit F. **A removed member is allowed again when the admin who removed him is revoked.** Her removal then stops counting, because it has the same bytes as a removal that her thief might have signed. A handover before the revocation keeps her removals. To remove a member for good, revoke the member's key.
 
 **Found by** a reading of the limits, where it is limit F. **Open.**
 
@@ -38,3 +38,7 @@ It was not taken, for reasons that come from reading:
 - Each yes would read all the team's edits, which a stolen admin can multiply.
 
 None of that shows that no fix exists. It would need a new reason, a lookup of one key's edits, and a decision about promise 10.
+
+## The higher version is no bug
+
+Two reviews found that the first case is the specified behaviour: the highest valid version wins, and the undone removal is flagged. Its test was marked as a known issue, and demanded a no or a refusal. It now demands the yes and the flag. Only the revoked remover remains a case of limit F.

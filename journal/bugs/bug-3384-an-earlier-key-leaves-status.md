@@ -1,6 +1,6 @@
 # Bug 3384: an earlier key that only its device has named leaves `status` when the new key is revoked
 
-Status: limit A. **A device is revoked before its new sponsor has learnt of its earlier key.** The device moved to that sponsor by a request that arrived without the list of its earlier keys. It is then revoked before its own statement of those keys has reached the sponsor, or a revoker above her. The admins who lack that statement are not told of the earlier key. They hold the same facts as if the device had been a newcomer.
+Status: open (wrong yes). **An earlier key that no admin has heard of.** A device moves to a new sponsor by a request that arrives without the list of its earlier keys. If it is revoked before its own statement of those keys has reached that sponsor or a revoker above her, `revoke` does not name the earlier key, which stays trusted. Have the former sponsor revoke the old key after each move.
 
 **Found by** [a check of the fixes to the tools](../checks/check-of-earlier-keys-and-gaps.md). **Partly fixed.** The fix of [bug 1015](bug-1015-a-request-without-its-trail.md) left it.
 
@@ -27,3 +27,7 @@ A thief gains nothing: the word needs the old key's signature, and a person stil
 Tests: `whoever_revokes_a_device_from_above_…` and `so_does_its_sponsor_once_…` in `library/device/earlier_keys.rs`.
 
 **The rest is limit A.** If the word has reached neither of them, they hold the same facts as after enrolling and revoking a newcomer. Others may hold it, but to send what a revoked key has signed would send every thief's flood. `also_if_its_word_had_not_reached_the_revoker` is marked.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
-Status: limit D. **A bulletin can clear a key that its signer knows to be revoked.** This takes over 256 revoked keys of which the signer holds no live enrollment, and whose revocations either do not fit the bulletin's list, or were signed by devices or by keys that are revoked, cut off, unknown or in another branch. The bulletin then clears some of those keys, at a depot that holds a live enrollment of the key and lacks its revocation. A thief can make any number of such revocations, and the signer cannot tell them from honest ones. Some bound is unavoidable, though this figure is a choice.
+Status: open (wrong yes). **A bulletin that clears a key which its signer knows to be revoked.** This takes over 256 revoked keys of which the signer holds no live enrollment. Their revocations either do not fit the bulletin's list, or were signed by devices or by keys that are revoked, cut off, unknown or in another branch. A depot with `news_within` that holds a live enrollment of such a key, and lacks its revocation, then says yes.
 
 **Found by** an independent check of the core.
 
@@ -27,3 +27,7 @@ The room that the marks and the vouchers leave now lists the orphans that a trus
 In one history an admin revokes 300 tablets, hands her team over and is revoked, and the signer never gets those enrollments. In another, her thief revokes 300 made-up keys, or a million. The signer holds facts of the same form in both, and a bulletin is bounded. The marked test is `also_if_their_signer_has_fallen`.
 
 **An independent check of that argument.** The same two histories exist for a signer that is unknown, of another region, or a device: each may be honest or a live thief. A signer that signed nothing beyond its bound would let any such thief take every date. So some bound is forced. The figure of 256 is not: the marked test's 300 would fit, and the patch above lists them, but lets a revoked thief keep every bulletin at 16 KB. The status now says so.
+
+## Back among the known issues
+
+This case was listed under what no system can do. Only the half that needs a flood was judged forced.

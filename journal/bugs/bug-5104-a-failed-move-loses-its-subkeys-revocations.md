@@ -1,6 +1,6 @@
 # Bug 5104: after a move failed on a full disk, the next request lacked the subkeys' revocations
 
-Status: limit A. **A device with more than about four subkeys moves to a new sponsor.** Its request has no room for the revocations of all its old subkeys. The sponsor trusts the remaining subkeys until the first meeting, or until she imports the bundle that `join` prints. She cannot know of a revocation that has not reached her, and a request must fit in a QR code. Some bound is unavoidable, though this figure is a choice.
+Status: open (wrong yes). **A move with more than about four subkeys.** A device's request has no room for the revocations of all its old subkeys. The new sponsor trusts the others until the first meeting, or until she imports the bundle that `join` prints.
 
 **Found by** an independent check of the operator's tools. **Fixed.**
 
@@ -25,3 +25,7 @@ A second check reran the case, and moved a device with six subkeys nine times, t
 **The rest is limit A.** The sponsor gets the same request whether a further subkey was revoked or not. `test_the_request_alone_ends_them_all`, in `test_moving_without_room.py`, is marked.
 
 An independent check moved a device with nine subkeys: the request carried four, and the bundle the other five. A second `join`, which only shows the request again, does not print the bundle again. The first meeting still brings them.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 772: an enrollment crossed without the revocation in the spare
 
-Status: limit A. **A device whose disk is completely full may know that a key is revoked, and yet have no room for the proof.** It then cannot warn its peers, but still passes the key's enrollment on. The receiver trusts the key if another of its witnesses has not heard of the revocation. The receiver could not tell an unproved warning from a thief's lie, and the key's thief can show it the enrollment anyway.
+Status: open (wrong yes). **An enrollment that a completely full disk passes on.** Such a device may know that a key is revoked, and have no room for the proof. It cannot warn its peers, but still passes the key's enrollment on. The receiver trusts the key if another of its witnesses has not heard of the revocation. Free the disk, and let both meet a holder of the revocation.
 
 **Found by** a tester of the core. **Partly fixed.**
 
@@ -39,3 +39,7 @@ A full disk has the revocation itself. One that has only the name is no witness 
 
 So one thief would stop answers outside its subtree, and it was undone. Leaving the subtree out as a whole would save the bytes, and still catch nobody up.
 It also gains little. A yes needs another witness that holds the enrollment and lacks the revocation, and the thief of an admin or a device can show that witness its own chain.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
-Status: limit C. **An admin's store is wiped in the middle of a handover.** She enrolled keys or signed rosters while she was out of touch, and the wipe came before she had signed them again under the successor. Those facts are cut off when the leaving admin is revoked, and the enrolled keys need a rescue. The only copy that could still have counted was on the wiped disk, and her device now holds just what it would if she had signed nothing.
+Status: open (loss). **An admin's store is wiped in the middle of a handover.** She enrolled keys or signed rosters under the leaving admin, and the wipe came before she had signed them again under the successor. Once the leaving admin is revoked, those facts are cut off and no peer sends them back to her. The enrolled keys need a rescue.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -66,3 +66,7 @@ The marked test `test_a_compaction_under_a_second_sponsor_…` passes unchanged.
 Cost: if the successor never takes over, the device keeps its own cut-off facts and its teams' cut-off rosters for as long as that successor is trusted. Those are within the allowances, and change no verdict.
 
 **The wipe is limit C.** In one history she enrolls a tablet and is then wiped. In the other she signs nothing and is wiped. The disk is empty in both, and peers send the same, since nothing below a revoked key travels. `test_a_wipe` stays marked.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -1,6 +1,6 @@
 # Bug 83: a handed-over key is denied until its copy comes
 
-Status: limit A. **In a handover, the leaving admin's revocation arrives before her successor's copies of her enrollments.** The device then denies the handed-over keys until those copies arrive. It holds the same revocation whether she was stolen, or her keys were taken over without its knowledge. If it refused in both cases, it could never deny a key below a stolen admin, and nothing would end that refusal.
+Status: open (wrong answer). **A handover whose revocation comes first.** If the leaving admin's revocation reaches a device before her successor's copies of her enrollments, the device denies the handed-over keys. That ends when it meets a holder of the copies. Let the copies spread before you revoke her.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -51,3 +51,7 @@ It does not cover the marked test, whose device has met nobody since the revocat
 [The patch](bug-83-refuse-until-a-meeting.patch) refuses about a cut-off key until a complete meeting after the revocation. The marked test passes with it.
 
 But 25 of the simulator's first 100 seeds fail, where none did. Twenty-one only because the no now cites a witness, and one for the reason that the patch borrows. In three, a device that had answered goes on to refuse, since its witness has fallen. So a no would rest on a witness, where today it rests on the revocation alone. And the denial remains after any witness that lacks the copies. It was rejected.
+
+## Back among the known issues
+
+This case was listed under what no system can do. A later review did not find it forced.

@@ -4,7 +4,7 @@ import unittest
 
 from known_issues import known_issue
 from support import YES
-from test_handover_limits import TEAM, Region, meet_all
+from test_handover_limits import TEAM, Region, brought_back, meet_all
 
 
 class OutrankedRemoval(Region):
@@ -23,11 +23,15 @@ class OutrankedRemoval(Region):
     def test_control_nothing_else_happens(self):
         self.assert_he_stays_out()
 
-    @known_issue(2652, "he is allowed again")
     def test_an_admin_who_is_away_adds_two_others(self):
+        """The highest version wins, and every device flags that it has undone the removal."""
         for key in self.spare[:2]:
             self.sam.ok("roster", "add", TEAM, key, "--even-if-stale")
-        self.assert_he_stays_out()
+        devices = self.root, self.omar, self.sam.serve()
+        meet_all(*devices)
+        for device in devices:
+            self.assertEqual(device.run("check", self.dropped, "--team", TEAM).returncode, YES)
+            self.assertEqual(brought_back(device), [self.dropped])
 
     @known_issue(2652, "he is allowed again")
     def test_dana_is_revoked(self):
