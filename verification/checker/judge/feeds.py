@@ -77,7 +77,10 @@ def check_events(history, findings, call, arrivals, waited):
     if not (listing := run.listed_after(call.end)):
         return
     findings.count("events judged", len(told))
-    reach = max([run.length_at.get(call.body.get("next"), 0), *(run.place.get(id, math.inf) + 1 for id in told)])
+    # A revocation can be told ahead of its commit, and so ahead of that commit's other facts. It moves no cursor.
+    committed = run.acknowledged_before(call.start).length
+    maybe_ahead = {id for id in told if id in history.catalog.revoked_by and run.place.get(id, math.inf) >= committed}
+    reach = max([run.length_at.get(call.body.get("next"), 0), *(run.place.get(id, math.inf) + 1 for id in told - maybe_ahead)])
     findings.require(all(run.place.get(id, math.inf) < listing.length for id in told), EVENTS, call, "tells of a fact that is not in force")
     trust, bursts = run.trust(listing.length, listing.notices), Counter()
     for event in events:

@@ -58,8 +58,9 @@ def check_recruit(history, findings, run):
             if acts_fresh(call) or says_caught_up:
                 findings.require(is_after and (may_catch_up or may_be_briefed and not says_caught_up), CATCH_UP, call, "a new device has caught up with no meeting that could have done that")
             if has_fallen and acts_fresh(call):
-                is_no_for_witness = call.op == "trusted" and any(call.args["key"] == history.keys[peer.device] for peer in history.far_ends(meeting))
-                findings.require(is_no_for_witness, CATCH_UP, call, "a new device answers on the word of a witness that has fallen")
+                witnesses = [history.keys[peer.device] for peer in history.far_ends(meeting)]
+                is_no_for_witness = call.op == "trusted" and call.args["key"] in witnesses
+                findings.require(is_no_for_witness or disowns(call, witnesses), CATCH_UP, call, "a new device answers on the word of a witness that has fallen")
             if call.op == "status" and call.body and (call.body["caught_up"] or is_after and must_catch_up):
                 findings.require(call.body["confirmed"], FRESH_KEY, call, f"is not confirmed after {meeting}")
             elif call.staleness:
@@ -67,6 +68,12 @@ def check_recruit(history, findings, run):
                     call.staleness["branch"] in lineage(history.catalog, history.keys[peer.device]) for peer in history.far_ends(meeting)
                 )
                 findings.require(is_about_witness or not must_catch_up and call.staleness["reason"] != "unconfirmed", FRESH_KEY, call, f"refused as {call.staleness}")
+
+
+def disowns(call, witnesses):
+    """A status names a fallen witness under `partly_stale`, since the device still says no to revoked keys."""
+    refusals = [{"reason": "witness_untrusted", "witness": key} for key in witnesses]
+    return call.op == "status" and call.body["partly_stale"] in refusals and not call.body["answers_own_team"]
 
 
 def has_witness_fallen_midway(history, recruit, meeting):

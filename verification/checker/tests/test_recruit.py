@@ -8,6 +8,10 @@ from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
 
 
+def disowning(witness, answers_own_team=False):
+    return status(stale=None, partly_stale={"reason": "witness_untrusted", "witness": witness}, answers_own_team=answers_own_team)
+
+
 class WitnessFalls(Limits):
     def chapters(self):
         return (self.fall,)
@@ -51,6 +55,9 @@ class Recruit(unittest.TestCase):
     def test_it_may_have_caught_up_before_its_witness_fell(self):
         self.assertEqual(violations({}, WitnessFalls), {})
 
+    def test_its_status_may_name_the_witness_as_untrusted(self):
+        self.assertEqual(violations({"the status": disowning("D")}, WitnessFalls), {})
+
     def test_only_if_the_meeting_counted_and_the_witness_fell_during_it_and_gets_no_yes(self):
         for lies in (
             {"the meeting": {"outcome": "refused"}},
@@ -60,6 +67,8 @@ class Recruit(unittest.TestCase):
             {"it was revoked before": ["rd"], "it hears meanwhile": []},
             {"the answer": TRUSTED},
             {"the status": status(stale=None)},
+            {"the status": disowning("A")},
+            {"the status": disowning("D", answers_own_team=True)},
             {"it is asked about another": True},
         ):
             with self.subTest(lies=lies):
