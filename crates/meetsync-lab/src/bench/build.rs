@@ -17,7 +17,7 @@ use crate::world::{Member, credentials};
 pub struct Build {
     program: Program,
     template: Template,
-    /// Whether it has the lab's own format of store. Earlier releases keep no ballast, and refuse its setting.
+    /// Whether it has the lab's own format of store. Other builds may refuse the further settings.
     is_current: bool,
     /// Further lines for its devices' settings.
     pub settings: Vec<String>,
@@ -43,7 +43,6 @@ impl Build {
         daemon.install(self.program.clone().on_flash(None));
         layout::for_any_release(daemon, &secret, &credentials, &config())?;
         if self.is_current {
-            layout::without_ballast(daemon)?;
             self.settings.iter().try_for_each(|line| layout::add_setting(daemon, line))?;
         }
         layout::from_template(daemon, &self.template)?;

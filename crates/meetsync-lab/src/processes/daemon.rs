@@ -54,6 +54,10 @@ impl Daemon {
         *self.program.lock() = program;
     }
 
+    pub fn keeps_a_ballast(&self) -> Result<bool> {
+        self.program.lock().keeps_a_ballast()
+    }
+
     /// Leaves it down, with the sandbox's own program.
     pub fn upgrade(&self) {
         self.kill();

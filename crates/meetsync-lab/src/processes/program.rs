@@ -45,6 +45,12 @@ impl Program {
         Ok(format!("{:.12}", blake3::hash(&std::fs::read(&self.path)?).to_hex()))
     }
 
+    /// Releases before 0.3.0 keep none, and refuse its setting.
+    pub fn keeps_a_ballast(&self) -> Result<bool> {
+        let output = Command::new(&self.path).arg("--version").output().context("cannot start `meetsync`")?;
+        Ok(!["meetsync 0.1.", "meetsync 0.2."].iter().any(|old| output.stdout.starts_with(old.as_bytes())))
+    }
+
     pub fn fsync_ms(&self) -> Option<u16> {
         self.flash.as_ref().map(|flash| flash.flush_ms)
     }

@@ -17,7 +17,7 @@ use crate::processes::Daemon;
 
 pub const SECOND_FOLDER: &str = "store.revocations";
 
-/// A folder with no store, and only those settings that an earlier release knows.
+/// A folder with no store and no ballast, and only those settings that the node's release knows.
 pub fn for_any_release(
     daemon: &Daemon,
     secret: &SecretKey,
@@ -30,12 +30,13 @@ pub fn for_any_release(
     if !config.keep.is_empty() {
         writeln!(file, "keep = {}", serde_json::to_string(&config.keep)?)?;
     }
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    without_ballast(daemon)
 }
 
-/// For a node that runs this release from now on. Many nodes share one disk, and a ballast takes 96 MiB of it.
+/// Many nodes share one disk, and a ballast takes 96 MiB of it.
 pub fn without_ballast(daemon: &Daemon) -> Result<()> {
-    add_setting(daemon, "disk_ballast_bytes = 0")
+    if daemon.keeps_a_ballast()? { add_setting(daemon, "disk_ballast_bytes = 0") } else { Ok(()) }
 }
 
 /// Unless the node's settings have that `line` already.
