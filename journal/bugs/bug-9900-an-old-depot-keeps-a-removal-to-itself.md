@@ -10,7 +10,7 @@ Status: open (wrong yes). **A removal that only a device of release 0.2.0 holds.
 
 **What is left.** The device does not carry the old peer's rosters, in either direction. Its yes rests on a later witness that lacked the removal, and gives that witness and the true age. A whole device that had the same meetings would have kept the removal and said no. The same goes for a partial device that would have got the removal from this one. No refusal can end that, short of refusing about other scopes for as long as any device runs 0.2.0.
 
-The wait is kept in the store, so a wipe or an old copy of the store ends it. The device then accepts another partial device as its witness for those teams. [An independent check](../checks/check-of-release-0.3.0.md) showed both on real daemons.
+A wipe or an old copy of the store used to end the wait. That was fixed with [bug 10801](bug-10801-a-wait-that-was-never-written.md).
 
 **What the checks still find.** With the fix, the part `regions` of `scripts/check-promises` found 9 of 7,853 answers about other scopes in its mixed fleet, in three episodes. In each, the device had met the old depot that held the roster, and then an upgraded device that lacked it. `phones_mixed` found 1 of 2,923 in one run and 2 of 2,294 in another, each also after a later whole witness. So both parts still fail.
 

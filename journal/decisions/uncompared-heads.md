@@ -33,4 +33,4 @@ A cut meeting counts too, since a whole device may have got the removal in it. S
 
 - The phone carries none of the old peer's rosters, so the rest of bug 9900 stays open.
 - A thief can [pose as an old peer](../bugs/bug-10000-a-thief-poses-as-an-old-peer.md).
-- If the manifest cannot be written, the wait holds in memory, and maintenance tries again. A restart before that [forgets it](../bugs/bug-10801-a-wait-that-was-never-written.md), along with all agreements.
+- The wait is lost only with both folders, or if neither can rename a file. [Bug 10801](../bugs/bug-10801-a-wait-that-was-never-written.md) says how it outlasts the manifest.

@@ -23,7 +23,7 @@ use super::awaited::{ANY_ROSTER, RETRY_AFTER, SAVES_PER_PERIOD, least_time_since
 use super::{LackedRoster, Ledger, LedgerView};
 use crate::fact::{FactId, Key, NetworkId, Scope};
 use crate::platform::{Clock, Disk};
-use crate::store::{Result, StoreError, Subtree, files, write_note};
+use crate::store::{Result, StoreError, Subtree, UncomparedHeads, files, write_note};
 use crate::trust::Trust;
 
 const FILE: &str = "gap";
@@ -53,6 +53,9 @@ pub(crate) enum Cause {
     Inherited,
     /// No disk has taken a list that awaited revocations. This opens no gap: the next start awaits them anew.
     LostList,
+    /// A partial device waits for a whole witness, and this is a hash of those waits. It opens no gap either: it shows a
+    /// start whether its manifest still has them.
+    Uncompared([u8; 8]),
 }
 
 impl Cause {
@@ -62,6 +65,15 @@ impl Cause {
 
     pub(super) fn is_import(self) -> bool {
         matches!(self, Self::Import(_))
+    }
+
+    fn is_uncompared(self) -> bool {
+        matches!(self, Self::Uncompared(_))
+    }
+
+    fn of_uncompared(waits: &[UncomparedHeads]) -> Option<Self> {
+        let hash = blake3::hash(&postcard::to_stdvec(waits).expect("lists of keys can always be packed"));
+        (!waits.is_empty()).then(|| Self::Uncompared(hash.as_bytes().as_chunks().0[0]))
     }
 }
 
@@ -92,6 +104,8 @@ pub(super) struct Gap {
     most_causes: usize,
     /// The causes that only the marker names, so that they count after a restart.
     for_next_start: Mutex<Vec<Cause>>,
+    /// Each [`Cause::Uncompared`] in the markers. Only a start can find several.
+    uncompared: Mutex<Vec<Cause>>,
     waits: Mutex<Arc<Waits>>,
     /// The uptime at the start, until the first review. Held while the waits are changed and saved.
     started: Mutex<Option<Duration>>,
@@ -126,6 +140,7 @@ impl Gap {
         }
         marked.extend((has_unreadable && copies.is_empty()).then_some(Cause::Unnamed));
         let for_next_start = Mutex::new(marked.iter().copied().filter(|it| *it == Cause::LostList).collect());
+        let uncompared = Mutex::new(marked.extract_if(.., |it| it.is_uncompared()).unique().collect());
         marked.retain(|cause| *cause != Cause::LostList);
         let mut copies = copies.into_iter();
         let first: Waits = copies.next().unwrap_or_default();
@@ -136,7 +151,7 @@ impl Gap {
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
         let save_at = Mutex::default();
-        Ok(Self { disks, network, clock, most_causes, for_next_start, waits, started, save_at })
+        Ok(Self { disks, network, clock, most_causes, for_next_start, uncompared, waits, started, save_at })
     }
 
     /// Returns once that is durable, or the disks have failed to take it.
@@ -162,9 +177,13 @@ impl Gap {
     /// Has the gap open for these `causes` if the device restarts before the next call. They stand for names that it knows
     /// and could not save.
     pub fn open_at_next_start(&self, causes: Vec<Cause>) {
+        self.mark_as(&self.for_next_start, causes);
+    }
+
+    fn mark_as(&self, marked: &Mutex<Vec<Cause>>, causes: Vec<Cause>) {
         let _turn = self.started.lock();
-        if *self.for_next_start.lock() != causes {
-            *self.for_next_start.lock() = causes;
+        if *marked.lock() != causes {
+            *marked.lock() = causes;
             self.save(Waits::clone(&self.waits()));
         }
     }
@@ -234,6 +253,7 @@ impl Gap {
             _ => write_note(disk, FILE, &(self.network, waits)),
         };
         let mut unsaved = self.for_next_start.lock().clone();
+        unsaved.extend(self.uncompared.lock().iter());
         if written.is_err() {
             let saved =
                 files::read_note::<(NetworkId, Waits)>(disk, FILE).filter(|(of, _)| *of == self.network);
@@ -260,9 +280,9 @@ fn mark(disk: &dyn Disk, unsaved: Vec<Cause>) -> Result<bool> {
     };
     let name = match call_it(name) {
         // This cause lasts as long as any, and its name needs little room in the folder.
-        Err(_) if !unsaved.is_empty() => {
-            let lost_list = unsaved.iter().copied().find(|cause| *cause == Cause::LostList);
-            call_it(marker_name([Cause::Unnamed].into_iter().chain(lost_list)))?
+        Err(_) if !unsaved.iter().all(|cause| cause.is_uncompared()) => {
+            let apart = unsaved.iter().copied().filter(|it| *it == Cause::LostList || it.is_uncompared());
+            call_it(marker_name([Cause::Unnamed].into_iter().chain(apart.unique())))?
         }
         name => name?,
     };
@@ -278,6 +298,7 @@ fn marker_name(causes: impl IntoIterator<Item = Cause>) -> String {
         Cause::Unnamed => "-unnamed".into(),
         Cause::Inherited => "-inherited".into(),
         Cause::LostList => "-list".into(),
+        Cause::Uncompared(hash) => format!("-heads-{}", hex::encode(hash)),
     });
     words.reduce(|all, next| all + &next).map_or(ALL_SAVED.into(), |words| format!("{FILE}{words}"))
 }
@@ -292,6 +313,7 @@ fn causes_in(name: &str) -> Option<Vec<Cause>> {
             "unnamed" => Cause::Unnamed,
             "inherited" => Cause::Inherited,
             "list" => Cause::LostList,
+            "heads" => Cause::Uncompared(hex::FromHex::from_hex(words.next()?).ok()?),
             _ => return None,
         });
     }
@@ -348,6 +370,28 @@ impl Ledger {
     /// To be called before `peer` is told that the disk is full.
     pub(crate) fn note_holding_back(&self, peer: &Subtree) {
         self.gap.open(Cause::of_peer(peer.last().copied()));
+    }
+
+    /// Records a partial device's `waits` for a whole witness. The manifest alone would not do: it may take no write, and
+    /// is lost with a wipe or an old copy of the store.
+    pub(crate) fn save_uncompared(&self, waits: Vec<UncomparedHeads>) -> Result<()> {
+        self.gap.mark_as(&self.gap.uncompared, Vec::from_iter(Cause::of_uncompared(&waits)));
+        if waits == self.store().uncompared_heads() {
+            Ok(())
+        } else {
+            self.store().set_uncompared_heads(waits)
+        }
+    }
+
+    /// The waits with which a start begins. If the last run had others than the manifest, they may have been about any
+    /// heads and any peer.
+    pub(crate) fn saved_uncompared(&self) -> Vec<UncomparedHeads> {
+        let mut waits = self.store().uncompared_heads();
+        let saved = Cause::of_uncompared(&waits);
+        if self.store().keep().is_some() && self.gap.uncompared.lock().iter().any(|it| Some(*it) != saved) {
+            waits.push(UncomparedHeads::all_of(Subtree::default()));
+        }
+        waits
     }
 
     /// A meeting that began at `as_of` has brought all that `peer` holds and both keep. The peer has `lacked` these.
@@ -436,4 +480,18 @@ fn names_deciding_roster(trust: &Trust, lacked: &[LackedRoster]) -> Result<bool>
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_markers_name_gives_back_any_mix_of_causes() {
+        let all =
+            [Cause::HeldBackBy(Key([1; 32])), Cause::Unnamed, Cause::LostList, Cause::Uncompared([2; 8])];
+        for causes in all.into_iter().powerset() {
+            assert_eq!(causes_in(&marker_name(causes.clone())), Some(causes));
+        }
+    }
 }

@@ -43,9 +43,7 @@ impl Device {
     pub(in crate::device) fn store_uncompared(&self) {
         let _turn = self.0.catching_up.lock();
         let heads = self.0.agreements.lock().uncompared.heads();
-        if heads != self.store().uncompared_heads()
-            && let Err(error) = self.store().set_uncompared_heads(heads)
-        {
+        if let Err(error) = self.0.ledger.save_uncompared(heads) {
             tracing::warn!(%error, "could not record whether a peer has left its heads uncompared");
         }
     }

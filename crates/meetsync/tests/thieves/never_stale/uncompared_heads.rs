@@ -18,6 +18,7 @@ use crate::by_hand::Call;
 struct Scene {
     net: Network,
     disk: FaultyDisk,
+    second_disk: Option<FaultyDisk>,
     depot: Device,
     driver: Device,
 }
@@ -28,10 +29,14 @@ fn keeping(kept: &str) -> Settings {
 
 impl Scene {
     fn with_phone() -> (Self, Device) {
+        Self::with_phone_on(FaultyDisk::default(), None)
+    }
+
+    fn with_phone_on(disk: FaultyDisk, second_disk: Option<FaultyDisk>) -> (Self, Device) {
         let net = Network::new();
         let depot = net.device(&net.root, &[net.roster(&net.teams[1][0], 1, &net.teams[1])]);
         let driver = Device::join(net.platform(), net.teams[2][1].identity(), keeping("r2")).unwrap();
-        let scene = Self { net, disk: FaultyDisk::default(), depot, driver };
+        let scene = Self { net, disk, second_disk, depot, driver };
         let phone = Device::join(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
         [&phone, &scene.driver].iter().for_each(|device| _ = meet(device, &scene.depot));
         assert!(scene.answers(&phone));
@@ -43,7 +48,8 @@ impl Scene {
     }
 
     fn platform(&self) -> Platform {
-        Platform { disk: Arc::new(self.disk.clone()), ..self.net.platform() }
+        let second_disk = self.second_disk.clone().map(|disk| Arc::new(disk) as _);
+        Platform { disk: Arc::new(self.disk.clone()), second_disk, ..self.net.platform() }
     }
 
     fn restart(&self, phone: Device) -> Device {
@@ -185,7 +191,6 @@ fn a_wait_that_could_not_be_written_at_first_outlasts_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the wait is lost")] // Known issue: bug 10801.
 fn a_wait_that_could_never_be_written_outlasts_a_restart() {
     let (scene, phone) = Scene::with_phone();
     scene.disk.fail_writes_to(&["manifest"]);
@@ -194,4 +199,68 @@ fn a_wait_that_could_never_be_written_outlasts_a_restart() {
     scene.disk.let_writes_succeed();
     let phone = Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
     assert!(!scene.answers_after(&phone, &scene.driver), "the wait is lost");
+}
+
+/// The phone loses its store, or gets back a copy from before `is_waiting`. Two other phones are enough to catch up from.
+fn answers_on_other_phones_after_a_loss(is_wiped: bool, is_waiting: bool) -> bool {
+    let disk = || FaultyDisk::default().with_birthmarks();
+    let (scene, phone) = Scene::with_phone_on(disk(), Some(disk()));
+    let join =
+        |member: &Member| Device::join(scene.net.platform(), member.identity(), keeping("r0")).unwrap();
+    let mates = [3, 5].map(|team| join(&scene.net.teams[team][2]));
+    mates.iter().for_each(|mate| _ = meet(mate, &scene.depot));
+    let copy = if is_wiped { disk().image() } else { scene.disk.image() };
+    scene.ask(&mut scene.call(&phone));
+    assert!(is_waiting || scene.answers_after(&phone, &scene.depot));
+    drop(phone);
+    scene.disk.restore(copy);
+    let phone = Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
+    scene.tick();
+    mates.iter().chain(&mates).for_each(|mate| _ = meet(&phone, mate));
+    let answers = scene.answers(&phone);
+    assert!(scene.answers_after(&phone, &scene.depot));
+    assert!(scene.answers_after(&scene.restart(phone), &mates[0]), "the wait has come back");
+    answers
+}
+
+#[test]
+fn a_wait_outlasts_a_wipe_and_an_old_copy_of_the_store() {
+    assert_eq!(
+        [true, false].map(|is_wiped| answers_on_other_phones_after_a_loss(is_wiped, true)),
+        [false; 2]
+    );
+}
+
+#[test]
+fn neither_brings_back_a_wait_that_has_ended() {
+    assert_eq!(
+        [true, false].map(|is_wiped| answers_on_other_phones_after_a_loss(is_wiped, false)),
+        [true; 2]
+    );
+}
+
+#[test]
+fn a_wait_that_the_stores_disk_takes_nothing_of_outlasts_a_restart() {
+    let (scene, phone) = Scene::with_phone_on(FaultyDisk::default(), Some(FaultyDisk::default()));
+    let mut call = scene.call(&phone);
+    scene.disk.make_read_only();
+    scene.ask(&mut call);
+    drop((call, phone));
+    scene.disk.stop_failing();
+    let phone = Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
+    assert!(!scene.answers_after(&phone, &scene.driver) && scene.answers_after(&phone, &scene.depot));
+}
+
+/// The manifest still has the first wait, which ends with that peer's revocation.
+#[test]
+fn so_does_a_second_wait_that_could_never_be_written() {
+    let (scene, phone) = Scene::with_phone();
+    scene.ask(&mut Call::new(&scene.net.teams[5][1], Side::Listener, &phone));
+    scene.disk.fail_writes_to(&["manifest"]);
+    scene.ask(&mut scene.call(&phone));
+    drop(phone);
+    scene.disk.let_writes_succeed();
+    let phone = Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap();
+    give(&phone, &[scene.net.depose(5)]);
+    assert!(!scene.answers_after(&phone, &scene.driver) && scene.answers_after(&phone, &scene.depot));
 }
