@@ -60,8 +60,6 @@ An earlier run on real processes, without the limit for each region, also passed
 ## What is left
 
 - **The list holds 48, and 12 of one region, however recent they are.** The fleet signs 5 removals an hour, which that covers for hours. If every roster of a surge dropped a member, 48 would be about a minute's, and the rest would wait for the heads as before.
-- After a bulk load, every version above the first counts as a removal. Such rosters take places in the list until real removals push them out, and then cross early for no reason.
 - A meeting of 2 s on the poor link has room for about 20 removals.
 - A peer of release 0.2.0 skips the names.
-- A partial follower can get the history of a subtree that it keeps for its size ahead of the members that make it do so. It then drops that history, and gets it in the next meeting. That was so before, and is [bug 10802](../bugs/bug-10802-history-ahead-of-the-members.md).
 - [Bug 2454](../bugs/bug-2454-subkeys-are-named-again-and-again.md) stays open.

@@ -19,7 +19,7 @@ When an address is due has not changed. What is new is whether the try can be af
 | an enrollment or a changed roster that was signed here | a quota of its own | A person is waiting, and no thief can use it up |
 | such a fact from another | a small quota, and rumor mongering | A hub must tell its spokes, and a team that has heard must not tell itself |
 
-A roster that changes its members comes with an edit, so the kind of a fact says whether it is urgent, with no lookup. The view keeps the latest such fact in memory, and `holdings` reads nothing more for it.
+A roster that changes its members comes with an edit, so the kind of a fact says whether it is urgent, with no lookup. The view keeps the latest such fact in memory, and `holdings` reads nothing more for it. An edit does not cross a partial device, so [the roster itself now counts too](../bugs/bug-11902-a-phone-does-not-dial-for-a-removal.md).
 
 **A thief's revocations.** A round is charged to the sponsor's chain. Past a quota, the pause doubles from one second, so a day has 17 more. When a subtree's rounds are counted, those of the busiest key outside the asker's
 chain are left out. So one thief never counts against another subtree, at any depth, however many admins it mints or sponsors it has. The beacon is renewed only with a round, since every neighbour dials a new one.

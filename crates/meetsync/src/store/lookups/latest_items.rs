@@ -11,14 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Date, Fact, Key, Roster};
-use crate::store::{Position, Result, View};
+use crate::store::{Position, Result, Subtree, View};
 
 /// This many of each kind outlast a thinning, and this many a restart.
 const KEPT: usize = 256;
 const WRITTEN: usize = 40;
-/// This many facts of one commit are compared with the rosters before them. A bulk load must not make a search for
-/// each.
-const COMPARED_IN_COMMIT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount)]
 pub(crate) enum NewsKind {
@@ -118,6 +115,11 @@ impl LatestItems {
     }
 }
 
+/// If nothing is held from `before`, only a first version is known to drop nobody.
+fn drops_from(before: Option<&Roster>, roster: &Roster) -> bool {
+    before.map_or(roster.version > 1, |before| before.members.iter().any(|key| !roster.lists(key)))
+}
+
 fn first_of(list: &[LatestItem], most: usize) -> Vec<LatestItem> {
     if list.len() <= most {
         return list.to_vec();
@@ -201,7 +203,7 @@ impl View {
     }
 
     /// Notes a live roster that is about to be indexed, unless its signer is known to have a higher one.
-    pub(in crate::store) fn note_roster(&mut self, fact: &Fact, at: Position, chain: &[Key]) -> Result<()> {
+    pub(in crate::store) fn note_roster(&mut self, fact: &Fact, at: Position, chain: &Subtree) -> Result<()> {
         let Some(roster) = fact.as_roster() else { return Ok(()) };
         let team = blake3::hash(roster.team.as_str().as_bytes()).as_bytes().as_chunks().0[0];
         let item = LatestItem {
@@ -209,34 +211,42 @@ impl View {
             ..LatestItem::new(&fact.id().0, fact, at, chain)
         };
         let beside = self.latest_items.beside(&item);
-        let may_compare = (1..=COMPARED_IN_COMMIT).contains(&self.staged.len());
         if beside.iter().flatten().any(|(_, version)| *version > roster.version)
-            || (may_compare && self.version_by_same_signer(fact, roster.version.checked_add(1))?.is_some())
+            || self.version_by_same_signer(fact, roster.version.checked_add(1))?.is_some()
         {
             return Ok(());
         }
-        let drops = if may_compare { self.drops_a_member(fact, None)? } else { roster.version > 1 };
-        self.latest_items.push_roster(if drops { NewsKind::Removal } else { NewsKind::Head }, item, beside);
+        let before = self.roster_before(fact, roster)?;
+        // Its edit would say the same, but does not cross a device that does not keep the team.
+        if before.as_ref().is_none_or(|before| before.members != roster.members) {
+            self.latest_decisions.membership = Some((at, chain.clone()));
+        }
+        let kind = if drops_from(before.as_ref(), roster) { NewsKind::Removal } else { NewsKind::Head };
+        self.latest_items.push_roster(kind, item, beside);
         Ok(())
     }
 
-    /// Whether a roster lacks a member of `base`, or else of its signer's version before. If that is not held, only a first
-    /// version is known to drop nobody.
+    /// Whether a roster lacks a member of `base`, or else of its signer's version before.
     pub(crate) fn drops_a_member(&self, fact: &Fact, base: Option<Position>) -> Result<bool> {
         let Some(roster) = fact.as_roster() else { return Ok(false) };
-        let drops_from = |before: &Roster| before.members.iter().any(|key| !roster.lists(key));
-        if let Some(at) = base {
-            return Ok(drops_from(&self.roster_at(at)?.0));
-        }
+        let before = match base {
+            Some(at) => Some(self.roster_at(at)?.0),
+            None => self.roster_before(fact, roster)?,
+        };
+        Ok(drops_from(before.as_ref(), roster))
+    }
+
+    /// The highest version below `roster` that is held of the signer of its `fact`.
+    fn roster_before(&self, fact: &Fact, roster: &Roster) -> Result<Option<Roster>> {
         if roster.version <= 1 {
-            return Ok(false);
+            return Ok(None);
         }
         if let Some(before) = self.version_by_same_signer(fact, Some(roster.version - 1))? {
-            return Ok(before.as_roster().is_some_and(drops_from));
+            return Ok(before.as_roster().cloned());
         }
         let mut scan = self.rosters_by(&roster.team, &self.chain_of(fact)?)?;
         scan.skip_down_to(roster.version - 1)?;
-        scan.next_listing()?.map_or(Ok(true), |before| Ok(drops_from(&self.roster_at(before.at)?.0)))
+        scan.next_listing()?.map(|before| Ok(self.roster_at(before.at)?.0)).transpose()
     }
 
     /// Another version of a roster, if the first of that was signed under the same enrollment. That is cheaper than a scan.

@@ -227,3 +227,30 @@ fn peers_that_keep_other_scopes_end_no_rumor() {
     step_for(&mut team, 7);
     assert!((team.meetings - before) / 2 >= net.teams[1].len() as u64, "some peers are not told");
 }
+
+/// The edit that comes with a roster does not cross a phone that keeps another scope.
+#[test]
+fn a_roster_without_its_edit_is_hurried_if_it_changes_the_members() {
+    for is_partial in [true, false] {
+        let net = Network::new();
+        let (far, hub) = (&net.teams[1], net.device(&net.root, &[]));
+        let device = |member: &Member| match is_partial {
+            true => Device::join(net.platform(), member.identity(), keeping(&["r0"])).unwrap(),
+            false => net.device(member, &[]),
+        };
+        let mut team = Team::of(&net, net.teams[0].iter().map(device).chain([hub]).collect());
+        let mut is_hurried = |version, members| {
+            for _ in 0..30 {
+                team.give(0, &[net.enroll(&net.teams[0][1], Role::Subkey).enrollment()]);
+                team.pass(DAY / FACTS_PER_DAY);
+            }
+            let roster = net.roster(&far[0], version, &far[..members]);
+            meet(&net.device(&far[0], std::slice::from_ref(&roster)), &team.devices[0]);
+            team.update(0);
+            team.pass(Duration::from_secs(2));
+            team.holders(&roster) == team.devices.len()
+        };
+        let hurried = [(1, 5), (2, 4), (3, 4), (4, 6)].map(|(version, members)| is_hurried(version, members));
+        assert_eq!(hurried, [true, true, false, true]);
+    }
+}
