@@ -1,6 +1,6 @@
 # Bug 4260: a bulletin cleared a key that its signer held revoked
 
-Status: open (wrong yes). **A bulletin that clears a key which its signer knows to be revoked.** This takes over 256 revoked keys of which the signer holds no live enrollment. Their revocations either do not fit the bulletin's list, or were signed by devices or by keys that are revoked, cut off, unknown or in another branch. A depot with `news_within` that holds a live enrollment of such a key, and lacks its revocation, then says yes.
+Status: open (wrong yes). **A bulletin that clears a key which its signer knows to be revoked.** The signer holds no live enrollment of the key, and a depot with `news_within` holds one and lacks the revocation. The bulletin lists 256 such keys of any kind, and more of its own region. It can leave a key out if a revoked admin had over 512 revoked keys below her, if over 1,024 later ones are listed in a full bulletin, or if a device, an unknown key or another region's admin signed the revocation. That ends with the first bulletin after the signer has got the enrollment.
 
 **Found by** an independent check of the core.
 
@@ -31,3 +31,17 @@ In one history an admin revokes 300 tablets, hands her team over and is revoked,
 ## Back among the known issues
 
 This case was listed under what no system can do. Only the half that needs a flood was judged forced.
+
+## A share for each fallen subtree
+
+**Narrowed.** A bulletin now also lists up to 512 revoked keys from below each revoked admin of its region (`freshness/unattached_members.rs`). Her puppets share that with her. A region goes by scope, so the keys of a coordinator who has left count for her successor.
+
+These keys, and those of live admins, used to get only the room that the marks left, which is none in a region with much turnover. They now get 1,024 places first. Each subtree has 512 in a turn, and the latest fall or revocation goes first: once the signer has the successor's enrollment, the key has a mark and is listed anyway.
+
+`also_if_their_signer_has_fallen` passes with only its mark removed. `a_full_bulletin_lists_the_keys_of_the_admin_who_fell_last` adds an overflow, older falls and a thief's later ones.
+
+**A test was replaced.** `neither_a_revoked_thief_nor_…_swells_a_bulletin` allowed a revoked thief with 1,000 revocations 257 names, which contradicts the marked test's 300. Its successor allows her one share more. It keeps 257 for another region's thief, and now also after her fall.
+
+**Cost.** A revoked thief keeps up to 2 KB in her region's bulletins and in the roots'. Each honest fallen admin keeps four bytes for each key that was revoked below her, up to 15 KB in all. In a full bulletin these keys take up to 1,024 places from the marks, which brings [the overflow](bug-12801-turnover-beyond-one-fact.md) sooner.
+
+**What is left.** `and_all_her_keys_beyond_her_share` is marked. A bulletin cannot refuse instead: a key that its signer has never seen enrolled may lie on any chain, so only listing the signer herself would cover it, and one revoked thief could then take a whole region's dates for good. An honest admin with over 512 revocations is not forced, though. A larger share for some weeks after her fall was not tried.

@@ -5,3 +5,5 @@ Status: open (stall). If one admin has revoked thousands of devices, a bulletin 
 It is what is left of [bug 6503](bug-6503-an-overflow-refuses-honest-members.md), found by reading. A [voucher](../decisions/vouchers.md) names one chain that the signer knows. Clearing any other chain there would also clear a revoked key that a stolen admin has enrolled again.
 
 Vouchers for subkeys were not built: they are replaced too often for a list that is signed twice a day. A Bloom filter of the revoked keys would serve most newcomers and subkeys, up to some tens of thousands of revocations.
+
+The fix of [bug 11909](bug-11909-turnover-overflows-a-bulletin.md) does not change this case. One admin's subtree still has at most 4,096 names, since a thief can fill whatever it has. [A bulletin in parts](bug-12801-turnover-beyond-one-fact.md) would not have helped either.

@@ -80,7 +80,8 @@ pub struct Caps {
     pub admin_enrollments: usize,
     /// How many of a team's signers are looked up one by one. For more, the list of revoked admins is read.
     pub signers_looked_up: usize,
-    /// How many revoked keys a bulletin lists. With more, the top of a crowded subtree stands for it, and it gets no date.
+    /// How many names a root's bulletin holds, and how many one child may take of a coordinator's, which holds
+    /// twice as many. With more revoked keys, the top of a crowded subtree stands for it.
     pub bulletin_keys: usize,
 
     // Finding the difference.

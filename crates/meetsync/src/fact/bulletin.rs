@@ -36,6 +36,9 @@ impl Bulletin {
     /// tries.
     pub const NAMES_PER_VOUCHER: usize = 4;
 
+    /// So many names fit a fact.
+    pub const MAX_NAMES: usize = 8192;
+
     pub fn new(salt: Salt, listed: impl IntoIterator<Item = Key>) -> Self {
         Self { salt, names: listed.into_iter().map(|key| name(&salt, &key)).sorted().dedup().collect() }
     }

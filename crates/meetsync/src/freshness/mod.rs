@@ -24,6 +24,7 @@ mod news;
 mod staleness;
 mod support;
 mod team_agreements;
+mod unattached_members;
 mod uncompared;
 
 use std::sync::Arc;

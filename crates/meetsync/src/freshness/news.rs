@@ -9,12 +9,14 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::{Answer, AnswerContext, NoAnswer, Staleness};
-use crate::fact::{Date, Fact, Key, Role};
-use crate::store::{BulletinContents, Subtree, in_fair_order};
+use crate::fact::{Bulletin, Date, Fact};
+use crate::store::{BulletinContents, Subtree};
 use crate::trust::Grant;
 
-/// Unattached revocations get one place in this many of a bulletin's, since any thief can make them.
+/// Unattached revocations of any kind get one place in this many of `bulletin_keys`, since any thief can make them.
 const UNATTACHED_SHARE: usize = 16;
+/// Those of the signer's own region get at least one in this many.
+const OWN_UNATTACHED_SHARE: usize = 4;
 /// Enough for those revocations, even if each has many cosignatures.
 const UNATTACHED_BYTES: usize = 512 << 10;
 
@@ -60,10 +62,10 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The keys that a bulletin under the chain `signer` must list, and the chains that it may vouch for. `None` while
-    /// the device may lack some.
-    pub fn listing(&self, signer: &Subtree) -> Result<Option<BulletinContents>, NoAnswer> {
-        let view = self.trust.view();
+    /// The keys that a bulletin by `grant` must list, and the chains that it may vouch for. `None` while the device may
+    /// lack some.
+    pub fn listing(&self, grant: &Grant) -> Result<Option<BulletinContents>, NoAnswer> {
+        let (view, signer) = (self.trust.view(), &grant.subtree());
         if self.has_lost_past
             || self.is_only_briefed
             || !self.unconfirmed_keys.is_empty()
@@ -90,38 +92,25 @@ impl AnswerContext<'_> {
         let unattached = self.trust.ledger.unattached_to_carry(UNATTACHED_BYTES)?;
         let keys =
             Vec::from_iter(unattached.iter().filter_map(Fact::revoked_key).take(room / UNATTACHED_SHARE));
-        let further = self.unattached_of_live_admins(signer)?;
+        let (first, mut further) = (HashSet::<_>::from_iter(&keys), self.unattached_members(grant)?);
+        further.retain(|key| !first.contains(key));
+        further.truncate(room - keys.len());
         // A key that has been enrolled meanwhile is among the markers of a later view.
         let view = self.trust.ledger.store().view()?;
         if !view.has_all_markers() {
             return Ok(None);
         }
-        let mut listing = view.revoked_members_below(signer, room - keys.len())?;
         let unsure = unsure.iter().filter(|subtree| signer.holds(subtree));
         let unsure = Vec::from_iter(unsure.filter_map(|subtree| subtree.last().copied()).unique());
+        // Every device keeps a root's bulletins, and her coordinators list the same keys.
+        let names = if grant.chain.is_empty() { room } else { 2 * room };
+        let names = names.min(Bulletin::MAX_NAMES.saturating_sub(unsure.len())).saturating_sub(keys.len());
+        let for_markers = names.saturating_sub(further.len().min(room / OWN_UNATTACHED_SHARE));
+        let mut listing = view.revoked_members_below(signer, for_markers, room)?;
         listing.vouched.retain(|chain| !chain.iter().any(|key| unsure.contains(key)));
-        let (left, first) =
-            (room.saturating_sub(keys.len() + listing.names()), HashSet::<_>::from_iter(&keys));
-        listing.keys.extend(further.into_iter().filter(|key| !first.contains(key)).take(left));
-        listing.keys.extend(keys.into_iter().chain(unsure));
+        further.truncate(names.saturating_sub(listing.names()));
+        listing.keys.extend(further.into_iter().chain(keys).chain(unsure));
         Ok(Some(listing))
-    }
-
-    /// The keys of the unattached revocations that a trusted admin has signed, at, above or below the chain `signer`,
-    /// shared down the tree. That admin's thief could make this bulletin just as long by revoking keys that she has
-    /// enrolled, and only until she is revoked.
-    fn unattached_of_live_admins(&self, signer: &Subtree) -> Result<Vec<Key>, NoAnswer> {
-        let mut placed = Vec::new();
-        for (author, keys) in self.trust.ledger.unattached_by_signer()? {
-            let grants = self.trust.live_grants(&author)?;
-            let mut chains = grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree);
-            if let Some(chain) = chains.find(|chain| chain.holds(signer) || signer.holds(chain))
-                && self.trust.looks_trusted(&author)?
-            {
-                placed.extend(keys.into_iter().map(|key| (chain.clone(), key)));
-            }
-        }
-        Ok(in_fair_order(placed, 1, |(chain, _)| (chain, 1)).into_iter().map(|(_, key)| key).collect())
     }
 
     /// The chains of the suspects below `signer` that have had no independent witness. `None` while the device waits

@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from signers import Signer, admit, give
 from support import ProcessTest, comes_to_hold
 from test_after_a_full_subtree import answer
@@ -32,9 +31,8 @@ class IdleMeeting(ProcessTest):
 
 
 class LargeRegion(ProcessTest):
-    @known_issue(11909, "no_recent_news")
     def test_its_bulletin_clears_all_members(self):
-        """Each admin has retired five devices. With four, it does."""
+        """Each admin has retired five devices, which is more than the root's bulletin lists."""
         root = self.founder()
         (root.dir / "config.toml").write_text('bulletin_every = "off"\n')
         root.serve()
@@ -56,7 +54,8 @@ class LargeRegion(ProcessTest):
         def ask(key):
             return answer(root, f"trusted?key={key.key}&news_within=72h")
 
-        self.assertTrue(comes_to_hold(lambda: coordinator.meet(root) or "trusted" in map(ask, members[:50])))
+        # The root's own bulletin clears most of them before the coordinator's has come.
+        comes_to_hold(lambda: coordinator.meet(root) or all(ask(member) == "trusted" for member in members))
         self.assertEqual(set(map(ask, members)), {"trusted"})
 
 

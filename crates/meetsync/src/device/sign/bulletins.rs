@@ -66,12 +66,12 @@ impl Device {
             let date = match recent {
                 None => date,
                 // Dates are rounded, and between equal ones the id would decide.
-                Some(last) if last <= date.saturating_add(1) && are_cleared(&context, &chain, listed)? => {
+                Some(last) if last <= date.saturating_add(1) && are_cleared(&context, &grant, listed)? => {
                     date.max(last.saturating_add(1))
                 }
                 Some(_) => continue,
             };
-            if let Some(BulletinContents { keys, vouched }) = context.listing(&chain)? {
+            if let Some(BulletinContents { keys, vouched }) = context.listing(&grant)? {
                 let suspects = context.suspects.iter().filter(|key| recent.is_none() && keys.contains(key));
                 now_listed.insert(chain, suspects.copied().collect());
                 let author =
@@ -98,12 +98,13 @@ impl Device {
     }
 }
 
-/// Whether no unconfirmed key is left to list under `chain`, and a key that is `listed` would now be cleared.
-fn are_cleared(context: &AnswerContext, chain: &Subtree, listed: &ListedSuspects) -> Result<bool, Error> {
+/// Whether no unconfirmed key is left to list below `signer`, and a key that is `listed` would now be cleared.
+fn are_cleared(context: &AnswerContext, signer: &Grant, listed: &ListedSuspects) -> Result<bool, Error> {
+    let chain = &signer.subtree();
     for key in listed.get(chain).into_iter().flatten() {
         if context.trust.looks_trusted(key)? {
             return Ok(context.suspects_to_list(chain)?.is_some_and(|left| left.is_empty())
-                && context.listing(chain)?.is_some_and(|listing| !listing.keys.contains(key)));
+                && context.listing(signer)?.is_some_and(|listing| !listing.keys.contains(key)));
         }
     }
     Ok(false)

@@ -5,25 +5,37 @@ use std::collections::BTreeMap;
 use super::list::Known;
 use super::{Ledger, room};
 use crate::fact::Key;
-use crate::store::Result;
+use crate::store::{Position, Result, Subtree};
+
+/// Revoked keys that have no live enrollment and may be admins or devices. One signer has revoked them all.
+pub(crate) struct RevokedAlike {
+    /// `None` if that signer is not known here.
+    pub revoker: Option<Key>,
+    /// The chain of the sponsor of their first enrollments, if those are held.
+    pub sponsor: Option<Subtree>,
+    /// Each with the position of its revocation.
+    pub keys: Vec<(Position, Key)>,
+}
 
 impl Ledger {
-    /// The revoked keys that have no live enrollment and may be admins or devices, for each signer that is known here.
-    pub(crate) fn unattached_by_signer(&self) -> Result<Vec<(Key, Vec<Key>)>> {
+    pub(crate) fn unattached_by_signer(&self) -> Result<Vec<RevokedAlike>> {
         self.unattached_list.with(self.store(), &|| {}, |view, unattached| {
-            let mut by_prefix = BTreeMap::<[u8; 8], Vec<Key>>::new();
+            let mut by_prefix = BTreeMap::<([u8; 8], Option<&Subtree>), Vec<_>>::new();
             for (key, unattached_revocation) in room::offered(view, &unattached.by_key)? {
-                let prefix = match &unattached_revocation.known {
+                let alike = match &unattached_revocation.known {
                     Known::Enrollment(enrolled) if !enrolled.is_member => continue,
-                    Known::Enrollment(enrolled) => enrolled.signer,
-                    Known::Signer(signer, ..) | Known::SignerOfQuiet(signer) => signer.0.as_chunks().0[0],
+                    Known::Enrollment(enrolled) => (enrolled.signer, Some(&enrolled.sponsor)),
+                    Known::Signer(signer, ..) | Known::SignerOfQuiet(signer) => {
+                        (signer.0.as_chunks().0[0], None)
+                    }
                 };
-                by_prefix.entry(prefix).or_default().push(*key);
+                by_prefix.entry(alike).or_default().push((unattached_revocation.revoked_at, *key));
             }
             let mut by_signer = Vec::new();
-            for (prefix, keys) in by_prefix {
+            for ((prefix, sponsor), keys) in by_prefix {
                 let root = view.roots().iter().find(|root| root.0.starts_with(&prefix)).copied();
-                by_signer.extend(root.or(view.key_with_prefix(&prefix)?).map(|signer| (signer, keys)));
+                let revoker = root.or(view.key_with_prefix(&prefix)?);
+                by_signer.push(RevokedAlike { revoker, sponsor: sponsor.cloned(), keys });
             }
             Ok(by_signer)
         })

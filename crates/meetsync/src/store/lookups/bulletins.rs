@@ -44,12 +44,18 @@ impl View {
         scan.rest().map(|(_, at)| Ok(self.read(at)?.fact)).transpose()
     }
 
-    /// The revoked admins and devices that have a live enrollment below `top`, in at most `room` places.
+    /// The revoked admins and devices that have a live enrollment below `top`, in at most `room` places, of which
+    /// one child's subtree takes at most `most_of_one`.
     ///
     /// If there are more, the room is shared out among the children of `top`, and the key of a child whose share does
     /// not suffice stands for its whole subtree. So a thief who revokes many keys affects only its own subtree. The
     /// rest of that share vouches for the subtree's unrevoked members.
-    pub fn revoked_members_below(&self, top: &Subtree, room: usize) -> Result<BulletinContents> {
+    pub fn revoked_members_below(
+        &self,
+        top: &Subtree,
+        room: usize,
+        most_of_one: usize,
+    ) -> Result<BulletinContents> {
         let markers_below = |subtree: &Subtree| Tier::RevokedMembers.subtree(subtree);
         let (mut own, mut children, mut rest) = (Vec::new(), Vec::new(), markers_below(top));
         while let Some(mark) = self.items(&rest, 1)?.pop() {
@@ -76,7 +82,7 @@ impl View {
         children.sort();
         for (done, (_, child)) in children.iter().enumerate() {
             let share = (room - listing.names()) / (children.len() - done);
-            listing.extend(self.revoked_members_below(child, share)?);
+            listing.extend(self.revoked_members_below(child, share.min(most_of_one), most_of_one)?);
         }
         Ok(listing)
     }

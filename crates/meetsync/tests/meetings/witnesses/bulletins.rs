@@ -9,7 +9,7 @@ use meetsync::{AccessError, Denial, Device, Error, Need, Outcome, Platform, Sett
 use meetsync_testkit::network::{give, open_caught_up, settings};
 use meetsync_testkit::{Member, Network, VirtualClock};
 
-const START: Date = 1_800_000_000;
+pub(super) const START: Date = 1_800_000_000;
 const HOUR: Date = 3600;
 const YEAR: Date = 365 * 24 * HOUR;
 
@@ -30,7 +30,7 @@ fn hours(count: u64) -> Duration {
     Duration::from_secs(count * u64::from(HOUR))
 }
 
-fn device_with(net: &Network, member: &Member, start: Date, settings: Settings) -> Device {
+pub(super) fn device_with(net: &Network, member: &Member, start: Date, settings: Settings) -> Device {
     let platform = Platform { clock: Arc::new(Calendar(net.clock.clone(), start)), ..net.platform() };
     let device = open_caught_up(platform, &net.root, member.identity(), settings);
     give(&device, &net.enrollments());
@@ -294,7 +294,6 @@ fn also_among_more_unattached_revocations_than_it_lists() {
 }
 
 #[test]
-#[should_panic(expected = "one is cleared")] // Known issue: bug 4260.
 fn also_if_their_signer_has_fallen() {
     let net = Network::new();
     let (leaver, successor) = (&net.teams[0][0], &net.teams[3][0]);
@@ -311,13 +310,13 @@ fn enrollments_of(members: &[Member]) -> Vec<Fact> {
 }
 
 /// Has `admin` enroll and revoke so many devices, and returns those.
-fn revoke_many(net: &Network, signer: &Device, admin: &Member, count: usize) -> Vec<Member> {
+pub(super) fn revoke_many(net: &Network, signer: &Device, admin: &Member, count: usize) -> Vec<Member> {
     let members = Vec::from_iter((0..count).map(|_| net.enroll(admin, Role::Device)));
     give(signer, &Vec::from_iter(members.iter().flat_map(|it| [it.enrollment(), net.revoke(admin, it)])));
     members
 }
 
-fn signed_by(net: &Network, signer: &Device) -> Fact {
+pub(super) fn signed_by(net: &Network, signer: &Device) -> Fact {
     meetsync_testkit::network::maintain(signer);
     net.meet(signer, &device(net, &net.teams[23][5]), 3600.0).assert_both(Outcome::Complete);
     signer.sign_bulletins().unwrap().remove(0)
@@ -331,7 +330,7 @@ fn told(net: &Network, depot: Device, facts: &[Fact], bulletin: &Fact) -> Device
 }
 
 /// Release 0.2.0 and its successor know no vouchers.
-fn is_cleared_without_vouchers(bulletin: &Fact, member: &Member) -> bool {
+pub(super) fn is_cleared_without_vouchers(bulletin: &Fact, member: &Member) -> bool {
     let read = Bulletin::parse(bulletin.body()).unwrap();
     !member.chain.iter().filter_map(Fact::subject).any(|key| read.lists(&key))
 }
@@ -363,7 +362,7 @@ fn an_admin_with_more_revocations_than_a_bulletin_lists_keeps_the_dates_of_her_m
 fn a_thiefs_puppets_take_no_voucher_of_another_crowded_team() {
     let net = Network::new();
     let mut small = settings();
-    small.caps.bulletin_keys = 64;
+    small.caps.bulletin_keys = 32;
     let (honest, thief) = (&net.teams[0], &net.teams[3][0]);
     for revoked_by_thief in [50, 200] {
         let coordinator = device_with(&net, &net.coordinators[0], START, small.clone());
@@ -378,8 +377,8 @@ fn a_thiefs_puppets_take_no_voucher_of_another_crowded_team() {
 }
 
 #[test]
-fn neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin() {
-    for (team, falls) in [(0, true), (1, false)] {
+fn a_revoked_thief_keeps_one_share_of_her_regions_bulletin_and_no_thief_swells_another_regions() {
+    for (team, falls, most) in [(0, true, 257 + 512), (1, false, 257), (1, true, 257)] {
         let net = Network::new();
         let (thief, coordinator) = (&net.teams[team][0], device(&net, &net.coordinators[0]));
         give(
@@ -387,6 +386,6 @@ fn neither_a_revoked_thief_nor_one_of_another_region_swells_a_bulletin() {
             &Vec::from_iter((0..1000).map(|_| net.revoke(thief, &net.enroll(thief, Role::Device)))),
         );
         give(&coordinator, &Vec::from_iter(falls.then(|| net.depose(team))));
-        assert!(Bulletin::parse(signed_by(&net, &coordinator).body()).unwrap().count() <= 257);
+        assert!(Bulletin::parse(signed_by(&net, &coordinator).body()).unwrap().count() <= most);
     }
 }
