@@ -14,4 +14,4 @@ Keeping the device's own cut-off names in the second folder would ask only where
 
 **Cost.** After any restore, move or damage in its life, an admin who recovers answers one question for each member.
 
-**What is left.** If the store has lost all her rosters of a team, the plan cannot name that team. It still lists the keys that it would trust again.
+**What was left.** If the store had lost all her rosters of a team, the plan did not name that team. That is [bug 12901](bug-12901-a-recovery-passes-over-a-cut-off-removal.md).

@@ -133,7 +133,7 @@ struct Reported {
     warned_of: Vec<Key>,
     disk_full: bool,
     damaged: bool,
-    /// A hash of the keys whose revocations the store lacks, and whether it has caught up.
+    /// A hash of the keys whose revocations the store lacks, and whether it takes an unknown key for a cut-off one.
     beside_log: (Option<[u8; 32]>, bool),
     /// The revocations that were reported ahead of their commit, until the log has been read up to there.
     ahead: Vec<FactId>,
@@ -220,7 +220,8 @@ impl Watcher {
         }
         self.reported.note_allowances(warnings, &mut events);
         events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
-        let beside_log = (trust.lacked_keys_hash(), self.device.store().is_caught_up());
+        let agreements = self.device.0.agreements.lock().clone();
+        let beside_log = (trust.lacked_keys_hash(), self.device.ends_unknown_keys(&agreements, &trust)?);
         if std::mem::replace(&mut self.reported.beside_log, beside_log) != beside_log {
             self.reported.staleness = None;
         }

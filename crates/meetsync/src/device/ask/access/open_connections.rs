@@ -2,7 +2,8 @@
 
 use crate::device::{Device, Error};
 use crate::fact::Key;
-use crate::trust::Standing;
+use crate::freshness::Agreements;
+use crate::trust::{Standing, Trust};
 
 impl Device {
     /// Whether the open connections of `key`, which was let in earlier, must end: it is revoked or cut off. Ask once
@@ -18,7 +19,7 @@ impl Device {
         if key.0.first_chunk().is_some_and(|name| self.0.ledger.has_kept_name(name)) {
             return Ok(true);
         }
-        // A catch-up that ends after the reading has brought enrollments that the reading lacks.
+        // A catch-up or a meeting that ends after the reading has brought enrollments that the reading lacks.
         let was_caught_up = self.store().is_caught_up();
         let agreements = self.0.agreements.lock().clone();
         // A store that may lack some revocations is still right about those that it holds.
@@ -31,13 +32,30 @@ impl Device {
             Standing::Unknown => {
                 self.stored_trust()?;
                 let is_awaited = trust.awaited(|fact| Ok(fact.key() == Some(*key)))?.is_some();
-                // A whole store can catch up from a snapshot, which may be older than the enrollment.
-                let view = trust.view();
-                let has_met = agreements.age(view.generation(), self.0.platform.clock.uptime()).is_some();
-                let is_explained = has_met || view.keep().is_some() || view.was_itself_rebuilt();
-                was_caught_up && self.store().is_caught_up() && is_explained && !is_awaited
+                was_caught_up && self.ends_unknown_keys(&agreements, &trust)? && !is_awaited
             }
         };
         if has_ended { Ok(true) } else { self.stored_trust().map(|_| false) }
+    }
+
+    /// Whether a key that was let in, and is unknown now, has been cut off.
+    ///
+    /// A whole store can catch up from a snapshot, which may be older than that key's enrollment. It then needs a meeting
+    /// that has brought all the facts of a whole witness.
+    pub(in crate::device) fn ends_unknown_keys(
+        &self,
+        agreements: &Agreements,
+        trust: &Trust,
+    ) -> Result<bool, Error> {
+        let (view, is_caught_up) = (trust.view(), self.store().is_caught_up());
+        if !is_caught_up || view.keep().is_some() || view.was_itself_rebuilt() {
+            return Ok(is_caught_up);
+        }
+        for it in agreements.kept.iter().filter(|it| it.generation == view.generation()) {
+            if it.is_exhaustive && it.witness_keep.is_none() && trust.is_witness(&it.witness)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

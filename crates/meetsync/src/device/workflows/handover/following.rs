@@ -1,6 +1,7 @@
 //! What a key below a leaver signs again under its new chain. The device signs by itself while the old chain is live,
 //! and only with a person's approval once that chain is cut off.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
@@ -43,8 +44,15 @@ impl Device {
         let live = FactsToCopy::of(trust, &own, &chains.live.concat())?;
         for grants in self.chains_to_follow(trust, &chains)? {
             self.renew_consent(trust, &chains, &grants)?;
-            let drafts =
-                copies(trust, &live, &live, &grants, |grant, body| may_follow_with(&context, grant, body))?;
+            let is_roster_put_off = Cell::new(false);
+            let mut drafts = copies(trust, &live, &live, &grants, |grant, body| {
+                let may_sign = may_follow_with(&context, grant, body)?;
+                is_roster_put_off
+                    .set(is_roster_put_off.get() || (!may_sign && matches!(body, Body::Roster(_))));
+                Ok(may_sign)
+            })?;
+            // The leaver's revocation would leave a member trusted by its copy, and cut off the roster that removes it.
+            drafts.retain(|draft| !(is_roster_put_off.get() && matches!(draft.body, Body::Enrollment(_))));
             signed += drafts.len();
             self.sign_drafts(drafts)?;
         }
@@ -129,9 +137,10 @@ impl Device {
         context: &AnswerContext,
         decisions: &[MemberDecision],
     ) -> Result<Drafted, Error> {
-        let Some(LateCopy { grants, drafts, teams }) = self.draft_late_copy(&context.trust)? else {
+        let Some(LateCopy { grants, drafts, mut teams }) = self.draft_late_copy(&context.trust)? else {
             return Ok(Drafted::default());
         };
+        self.add_teams_of_recovered_keys(&context.trust, &grants, &drafts, &mut teams)?;
         let drafted = self.settle(&context.trust, &teams, drafts, decisions)?;
         for grant in &grants {
             let mut under_it = drafted.drafts.iter().filter(|draft| draft.via == grant.id);

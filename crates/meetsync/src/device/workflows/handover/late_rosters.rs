@@ -2,16 +2,17 @@
 //! foresee. Where the team has changed meanwhile, a new version lists the members on whom both histories agree, and
 //! those whom a person has decided to keep.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
 
 use super::facts_to_copy::{Draft, FactsToCopy};
 use super::{DisputedMember, Drafted, MemberDecision, team_and_version};
 use crate::device::{CallerError, Device, Error};
-use crate::fact::{Body, Change, FactId, Key, Roster, RosterEdit, Scope};
-use crate::history::Membership;
+use crate::fact::{Body, Change, FactId, Key, Role, Roster, RosterEdit, Scope};
+use crate::history::{Holdings, Lookup, Membership};
 use crate::ingest::LedgerView;
+use crate::store::Subtree;
 use crate::trust::{Grant, Trust};
 
 /// A team with cut-off rosters or edits that have yet to be recovered.
@@ -21,6 +22,8 @@ pub struct LateTeam {
     /// Another admin's list has the version of `latest`, and nobody has signed past the two.
     is_displaced: bool,
     next_version: u64,
+    /// The members of `latest` whose removal may have been cut off.
+    doubted: Vec<Key>,
 }
 
 impl Device {
@@ -54,19 +57,65 @@ impl Device {
             let is_displaced = trust.highest_version(team)? == Some(latest.version)
                 && trust.has_rival(&latest)?
                 && !trust.has_signed_version(&self.key(), team, latest.version)?;
-            if is_displaced || drafted.contains_key(team) {
-                let next_version = match self.next_version(trust, team) {
-                    // A thief's roster has a higher version than any other could have, so this team waits for the
-                    // thief's revocation.
-                    Err(Error::Caller(CallerError::NoNextVersion)) => continue,
-                    version => version?.max(latest.version.saturating_add(1)),
-                };
-                teams.insert(team.clone(), LateTeam { via: grant.id, latest, is_displaced, next_version });
+            if (is_displaced || drafted.contains_key(team))
+                && let Some(next_version) = self.version_to_settle(trust, team)?
+            {
+                let (via, next_version) = (grant.id, next_version.max(latest.version.saturating_add(1)));
+                teams.insert(
+                    team.clone(),
+                    LateTeam { via, latest, is_displaced, next_version, doubted: Vec::new() },
+                );
             }
         }
         kept.retain(|draft| team_and_version(&draft.body).is_none_or(|(team, _)| teams.contains_key(&team)));
         *drafts = kept;
         Ok(teams)
+    }
+
+    /// Adds the teams that have no roster to recover, but list a key that the `drafts` would make trusted again, and
+    /// whose removal may have been cut off. A restored store may have lost any such removal.
+    pub(super) fn add_teams_of_recovered_keys(
+        &self,
+        trust: &LedgerView,
+        grants: &[Grant],
+        drafts: &[Draft],
+        teams: &mut BTreeMap<Scope, LateTeam>,
+    ) -> Result<(), Error> {
+        let enrolled =
+            |draft: &Draft| if let Body::Enrollment(one) = &draft.body { Some(one.key) } else { None };
+        let recovered: HashSet<Key> = drafts.iter().filter_map(enrolled).collect();
+        let (held, is_intact) = (Holdings::of(self.store()), self.store().is_made_with(&self.key()));
+        for grant in grants.iter().filter(|grant| grant.role == Role::Admin && !recovered.is_empty()) {
+            for team in trust.view().teams_with_rosters_in(&Subtree::default(), &grant.scope)? {
+                let team = team?;
+                if teams.contains_key(&team) || !grant.may_sign_roster(&team) {
+                    continue;
+                }
+                let Some(now) = trust.apparent_roster(&team)? else { continue };
+                let mut doubted = Vec::new();
+                for key in now.members.iter().filter(|key| recovered.contains(key)) {
+                    if !is_intact || trust.removal(&held, &team, key, &[*key])? == Lookup::Found {
+                        doubted.push(*key);
+                    }
+                }
+                if !doubted.is_empty()
+                    && let Some(next_version) = self.version_to_settle(trust, &team)?
+                {
+                    let (via, latest) = (grant.id, Roster::new(team.clone(), now.version, now.members));
+                    teams.insert(team, LateTeam { via, latest, is_displaced: false, next_version, doubted });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if a thief's roster has a higher version than any other could have. The team then waits for the thief's
+    /// revocation.
+    fn version_to_settle(&self, trust: &LedgerView, team: &Scope) -> Result<Option<u64>, Error> {
+        match self.next_version(trust, team) {
+            Err(Error::Caller(CallerError::NoNextVersion)) => Ok(None),
+            version => version.map(Some),
+        }
     }
 
     /// Adds the new versions. A disputed member whom no decision keeps is in no roster.
@@ -83,15 +132,16 @@ impl Device {
         let decided: HashMap<_, _> =
             decisions.iter().map(|one| ((&one.team, one.key), one.belongs)).collect();
         let mut all = Drafted { drafts, ..Drafted::default() };
-        for (team, LateTeam { via, latest, is_displaced, next_version }) in teams {
+        for (team, LateTeam { via, latest, is_displaced, next_version, doubted }) in teams {
             let now = trust.apparent_roster(team)?;
             let mut memberships = trust.memberships(latest, now.as_ref(), &self.key())?;
             // A restored store may lack a later roster of its own. That one is cut off, so no peer brings it back.
-            if !self.store().is_made_with(&self.key()) {
-                for (key, membership) in &mut memberships {
-                    if *membership == Membership::Belongs && !trust.is_revoked(key)? {
-                        *membership = Membership::Disputed;
-                    }
+            let is_intact = self.store().is_made_with(&self.key());
+            for (key, membership) in
+                memberships.iter_mut().filter(|(key, _)| !is_intact || doubted.contains(key))
+            {
+                if *membership == Membership::Belongs && !trust.is_revoked(key)? {
+                    *membership = Membership::Disputed;
                 }
             }
             let disputed = memberships.iter().filter(|(_, membership)| *membership == Membership::Disputed);
