@@ -79,13 +79,15 @@ impl Lookahead {
     }
 
     /// Returns a test of whether a task fits beside those that are `open`. A flood comes in full slices from
-    /// deep in the tree, and must not block other slices. So deeper spans do not count against a slice.
+    /// deep in the tree, and must not block other slices. So deeper spans do not count against a slice, and a flood's
+    /// spans count only against floods.
     pub fn room_test(
         &self,
         context: &ExchangeContext,
         open: &BTreeMap<SpanId, OpenSpan>,
     ) -> impl Fn(&Task) -> bool + use<> {
-        let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();
+        let ahead: Vec<_> =
+            open.values().map(|open| (open.task.depth(), open.task.is_flood, open.expected_bytes)).collect();
         let windows = if self.is_lopsided { LOOKAHEAD_WINDOWS / 2 } else { LOOKAHEAD_WINDOWS };
         // Half of it and the next slice must fit in the sender's queue.
         let room = (context.caps().queued_facts as u64).saturating_sub(context.caps().guessed_slice);
@@ -94,7 +96,11 @@ impl Lookahead {
         let slice = self.slice(context, Tier::RevokedMembers);
         move |task| {
             let own = if task.size.is_large { usize::MAX } else { task.depth() };
-            let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();
+            let bytes: u64 = ahead
+                .iter()
+                .filter(|(depth, is_flood, _)| *depth <= own && (task.is_flood || !is_flood))
+                .map(|(.., bytes)| bytes)
+                .sum();
             // A few real revocations must not wait behind a slice of junk ones.
             let weight = if task.is_search_step() { task.size.difference.min(slice) } else { slice };
             2 * bytes * weight < lookahead * slice

@@ -3,9 +3,13 @@
 
 use std::cmp::Ordering;
 
+use itertools::Itertools;
+
 use crate::Caps;
 use crate::fair_queue::Schedulable;
-use crate::meeting::limits::{BYTES_PER_ITEM, DIVISION_BYTES, SMALL_SPAN_BYTES, URGENT_LEVELS};
+use crate::meeting::limits::{
+    BYTES_PER_ITEM, DIVISION_BYTES, OUTLIER_TIMES, SMALL_SPAN_BYTES, URGENT_LEVELS,
+};
 use crate::meeting::message::Step;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
 
@@ -20,6 +24,9 @@ pub struct Task {
     pub failures: u8,
     /// It has over a quarter of the difference of the span that it was part of.
     pub stands_out: bool,
+    /// It differs far more than the parts beside it, or it is one of the like parts of such a span. That may be an honest
+    /// surge too.
+    pub is_flood: bool,
     /// It is one of many spans with the markers of one sponsor's keys. Probes find those that matter, so it is not
     /// urgent.
     pub is_probed: bool,
@@ -55,6 +62,7 @@ impl Task {
             level: 0,
             failures: 0,
             stands_out: false,
+            is_flood: false,
             is_probed: false,
             resumed_at: None,
             joins_from: u64::MAX,
@@ -148,6 +156,11 @@ impl Task {
     ) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
+        let usual = Tier::ALL.map(|tier| usual_difference(&parts, tier));
+        let is_outlier = |span: &Span, size: SpanSize| {
+            size.is_large && size.difference / OUTLIER_TIMES > usual[Tier::of(&span.start) as usize]
+        };
+        let is_all_flood = self.is_flood && !parts.iter().any(|(span, size)| is_outlier(span, *size));
         for (span, size) in parts {
             // Only larger slices than these, or else the same span could be divided and joined for ever.
             let joins_from = (slice + 1).max(caps.sketched_slice + 1).max(size.difference.saturating_mul(4));
@@ -162,14 +175,18 @@ impl Task {
                 last.joins_from = last.joins_from.max(joins_from);
             } else {
                 let failures = u8::from(self.must_divide());
-                let stands_out = size.difference > all / 4;
+                let stands_out = size.difference > all / 4 || is_outlier(&span, size);
+                let is_flood = is_all_flood || is_outlier(&span, size);
                 // Answers about others would wait for it, and members seldom differ so much but by a flood.
                 let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
                 let size = SpanSize {
                     is_large: size.is_large || (is_of_members && size.stands_alone(slice, caps)),
                     ..size
                 };
-                tasks.push((Self { span, size, failures, stands_out, joins_from, ..self.clone() }, 1));
+                tasks.push((
+                    Self { span, size, failures, stands_out, is_flood, joins_from, ..self.clone() },
+                    1,
+                ));
             }
         }
         tasks.into_iter().map(|(task, _)| task).collect()
@@ -180,7 +197,7 @@ impl Task {
         [self, other].iter().all(|task| task.joins_from <= slice && task.failures == 0 && !task.size.is_large)
             && self.size.difference + other.size.difference <= slice
             && (self.span.end == other.span.start || other.span.end == self.span.start)
-            && self.tier() == other.tier()
+            && (self.tier(), self.is_flood) == (other.tier(), other.is_flood)
     }
 
     pub fn join(self, other: Self) -> Self {
@@ -205,6 +222,15 @@ impl Task {
         let size = (self.step == Step::Rest).then_some((self.size.is_large, self.size.difference));
         (self.tier(), size, &self.span.start, &self.span.end)
     }
+}
+
+/// The lower median of the differences among those `parts` of a tier that hold any item.
+fn usual_difference(parts: &[(Span, SpanSize)], tier: Tier) -> u64 {
+    let held =
+        parts.iter().filter(|(span, size)| Tier::of(&span.start) == tier && size.mine + size.theirs > 0);
+    let sorted = held.map(|(_, size)| size.difference).sorted().collect_vec();
+    // A part that is alone is all of the difference.
+    sorted.len().checked_sub(2).map_or(0, |below| sorted[below.div_ceil(2)])
 }
 
 /// A larger difference in one part may be a flood, for which the parts beside it should not wait.

@@ -24,6 +24,8 @@ pub(super) struct Backlog {
     /// How many items of the last tier the first answers have shown to differ, and how many in the largest part.
     differing: u64,
     largest_part: u64,
+    /// Some subtree differs far more than its neighbours.
+    pub has_flood: bool,
     has_asked_behind_begin: bool,
     /// How many items this link surely carries in a short meeting, and whether more subkeys and rosters differ.
     pub surely_carried: u64,
@@ -104,7 +106,7 @@ impl Leader {
     /// unless it is of an earlier release and has none. So history can wait for one or the other.
     pub(super) fn ask_behind_begin(&mut self, context: &ExchangeContext) -> Result<()> {
         if context.heads.awaits_index()
-            && (!self.lookahead.is_lopsided || context.heads.are_sketched_by_wish())
+            && (!self.backlog.has_flood || context.heads.are_sketched_by_wish())
             && self.has_place()
             && !std::mem::replace(&mut self.backlog.has_asked_behind_begin, true)
         {
@@ -142,7 +144,8 @@ impl Leader {
             return heads.awaits_index() && is_behind_begin;
         }
         let may_wait = match self.backlog.is_large {
-            true => !self.open.is_empty(),
+            // Otherwise heads wait for history, and the search would be down to one question at a time.
+            true => !self.open.is_empty() && self.is_backlog_spread(context.host),
             false => {
                 crossed < context.caps().ahead_of_heads_bytes / LEAN_WAIT_PART
                     && self.open.values().any(|open| open.task.tier() <= Tier::Members)
@@ -163,7 +166,7 @@ impl Leader {
         if self.do_members_hold_up_stream(context) {
             return true;
         }
-        if self.lookahead.is_lopsided || !(are_heads_next || heads.have_priority(crossed)) {
+        if self.backlog.has_flood || !(are_heads_next || heads.have_priority(crossed)) {
             self.history_beside_heads = None;
             return false;
         }

@@ -95,6 +95,7 @@ impl Leader {
             true => size.difference == 0 && count <= quarter,
             false => size.difference <= slice && count <= half,
         };
+        let asked = task.clone();
         task.level =
             task.level.saturating_add(1).max(if is_suspect { Task::FIRST_LEVEL_OF_PARTS } else { 0 });
         // Dividing leaves empty stretches around each subtree, and those need no digest.
@@ -105,12 +106,15 @@ impl Leader {
         if task.level == 1 && tasks.iter().any(|part| part.stands_out && part.size.is_large) {
             self.lookahead.shorten();
         }
+        // Further down, a busy team stands out in any backlog of history.
+        let shows_floods = task.level == 1 || task.tier() <= Tier::Members;
+        self.backlog.has_flood |= shows_floods && tasks.iter().any(|part| part.is_flood);
         // Nothing paces these messages, and the follower keeps only so many. So the others are asked about.
         empty.drain(MAX_AGREED_UNASKED.min(empty.len())..).for_each(|task| self.push(task));
         for task in empty {
             self.agree(context, task.span, [context.vouches_for(&view), peer_vouches])?;
         }
-        self.push_parts(context, tasks);
+        self.push_parts(context, &asked, tasks);
         Ok(())
     }
 
@@ -137,6 +141,7 @@ impl Leader {
         }
         self.push_parts(
             context,
+            task,
             task.divide(parts, slice, context.caps(), |size, _| size.difference <= slice),
         );
         Ok(true)
@@ -187,7 +192,8 @@ impl Leader {
         Ok(())
     }
 
-    fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {
+    fn push_parts(&mut self, context: &ExchangeContext, whole: &Task, tasks: Vec<Task>) {
+        self.floods.note_division(whole, &tasks);
         // Probe a sponsor with several large parts of markers, since those that matter may be in any of them. An honest
         // backlog has that many markers of subkeys in every region, so those count only under a single sponsor.
         let has_markers =
