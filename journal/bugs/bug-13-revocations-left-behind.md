@@ -1,6 +1,6 @@
 # Bug 13: a revocation stayed behind if its key had no live enrollment
 
-Status: open (wrong yes). **A revoked key that is enrolled again.** When a key and its sponsor are both revoked, devices no longer need the key's revocation, and pass on only a limited number of such revocations. A thief who signs thousands of revocations can exceed that number, and `compact` can drop such revocations after a whole region was revoked. If another admin then enrolls the key again, devices that lack its revocation trust it. That ends once the new enrollment reaches a device that holds the revocation: in a model of 40,000 devices, 99% refuse the key within 5 to 7 hours. To be sure at once, revoke the key again on its new sponsor's device.
+Status: open (wrong yes). **A revoked key that is enrolled again, on a device that has never held its first enrollment.** When a key and its sponsor are both revoked, such a device takes only a limited number of the revocations below that sponsor. A thief who signs thousands of revocations can exceed that number, and so can the revoked subkeys of a whole region, or of hundreds of retired devices, for a device that joins afterwards. If another admin then enrolls the key again, devices that lack its revocation trust it. That ends once the new enrollment reaches a device that holds the revocation: in a model of 40,000 devices, 99% refuse the key within 5 to 7 hours. To be sure at once, revoke the key again on its new sponsor's device.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -111,3 +111,13 @@ Any larger room leaves [the two histories](#what-is-left) as they are.
 ## Why it stays open
 
 [A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.
+
+## After a compaction, and in a handover
+
+**Fixed for every device that holds or has compacted an enrollment of the key.** An independent review showed that this half needs no thief. A region's 40 devices had revoked 1,500 subkeys, and the region fell. A peer that had compacted first got 1,024 of those in four complete meetings, and trusted one that was enrolled again.
+
+`compact` had thrown away the proof that those revocations were paid for, so all of them fell into the room for strangers. It now keeps 8 bytes for each key whose enrollment it drops. Such a key counts as prepaid, its revocation uses no room, and [the cross-check](../decisions/cross-check.md) asks about it. A successor in a handover holds the old enrollments, so the cross-check covers it too.
+
+The tests are in `thieves/revocations_cross/carried/cross_check.rs`. While the list was not read back after a restart, `a_compaction_and_a_restart_leave_…` left 988 of 1,500 behind. The fix adds no refusal.
+
+**What is left** is a device that has never held an enrollment of the key: one that joined after the fall, or was wiped, or was provisioned from the snapshot of a compacted store. With a thief's flood, some bound is forced there. Without one it is only the size of the rooms, and [turnover](../decisions/turnover.md) has why those were not enlarged. The three marked tests are of floods, and are unchanged.

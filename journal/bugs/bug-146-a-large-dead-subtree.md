@@ -1,6 +1,6 @@
 # Bug 146: below a fallen coordinator, some honest revocations never crossed
 
-Status: open (wrong yes). **Over 8,192 revoked keys below one revoked admin.** One of those revocations can then take about 20 meetings to reach a device. If another admin enrolls that key again meanwhile, the device trusts it. This ends, and is cured, like any other revoked key that is enrolled again.
+Status: fixed.
 
 **Found by:** an independent check of the fix of bug 13.
 
@@ -90,3 +90,9 @@ It costs 2.5 KB in such a round, and no refusal. The test is `further_meetings_b
 ## Why it stays open
 
 [A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.
+
+## No bound on the question
+
+The argument above shows only that the cost must grow with the smaller list. It does not force a wrong yes. [The cross-check](../decisions/cross-check.md) now covers every key that the inquiry leaves out, in one meeting or in several short ones. It is outside what agreements and catching up wait for, so a revoked thief's allowance costs airtime and no refusal.
+
+`one_behind_more_dead_keys_than_are_asked_about` has lost its mark, and is otherwise unchanged. With a peer of release 0.3.0 the old bound holds.

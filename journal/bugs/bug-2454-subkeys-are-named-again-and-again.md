@@ -1,6 +1,6 @@
 # Bug 2454: idle meetings between several regions name all revoked subkeys each time
 
-Status: open (stall). A partial device that meets several other regions can spend 64 KB on each idle meeting.
+Status: fixed.
 
 **Found by** an independent check of the fix of [bug 2043](bug-2043-a-subkey-in-two-scopes.md), which bred it. **Open.**
 
@@ -15,3 +15,9 @@ With 3 million facts, two regions' phones took 173 KB the first time, and 11 KB 
 The marked test is `the_revoked_subkeys_of_several_regions_are_named_only_once`.
 
 Such a memory would hardly help in use: a region enrolls hundreds of subkeys a day, and each would void it.
+
+## The fix
+
+[The cross-check](../decisions/cross-check.md) replaces the pages. The device with the shorter list sends it, and both lists are cut into ranges of about 512 bytes. A range that brought nothing is remembered under both lists' digests, so a new subkey voids one range and hides nothing. The marked test has lost its mark.
+
+That memory ends with a restart, and holds for one peer. With a peer of release 0.3.0 the pages are as before.

@@ -1,6 +1,6 @@
 # Bug 481: a revoked thief plants thousands of revocations
 
-Status: open (wrong yes). **Over 64 revocations from a device that is itself cut off.** A revoked admin, or a device below her, may still call another device and give it revocations of keys below her. That device obeys all of them, but passes on only the first 64. If another admin enrolls one of the other keys again, other devices trust it. This ends, and is cured, like any other revoked key that is enrolled again.
+Status: fixed.
 
 **Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
 
@@ -62,3 +62,11 @@ The holder cannot offer only the honest ones. In one history a carrier hands ove
 ## Why it stays open
 
 [A design that ends it](../rejected/origins-and-closings.md) failed its review, as did five smaller changes. That entry also has the times in which gossip heals it.
+
+## Passing them on to those who know the keys
+
+[The cross-check](../decisions/cross-check.md) hands each quiet revocation to any peer that holds or has compacted an enrollment of its key. The peer stores it as if the cut-off caller had brought it: within the room of 64 or else as quiet, and never in the reserve. No offer names it, so a device that does not know the key hears nothing of it. For that device the case is [bug 13](bug-13-revocations-left-behind.md).
+
+**This brings back a part of the flood, on purpose.** Each device that holds a revoked thief's 2,000 puppets now takes their revocations once, in 464 KB where it took under 20. Its meetings with a holder are reported as cut until it has them all. What made the flood a bug stays fixed: agreements and catching up do not wait, a new device takes none, and a tight disk asks for none. No refusal is added.
+
+The tests are `what_a_cut_off_caller_has_left_reaches_…` and the two behind it, in `thieves/revocations_cross/carried/cross_check.rs`. Three tests demanded that a peer with the enrollments gets at most 64: in `planted.rs`, `datagrams.rs` and `quiet.rs`. They now demand that of a peer without them, and that the first peer gets all and lists at most 64.

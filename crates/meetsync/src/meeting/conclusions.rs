@@ -90,7 +90,10 @@ impl Conclusions {
     ) {
         let (progress, owes_facts) =
             (exchange.progress(), exchange.owes_late_facts() || exchange.owes_unattached());
-        let owes = owes_facts || exchange.is_surveying() || exchange.owes_rosters_of_other_scopes();
+        let owes = owes_facts
+            || exchange.is_surveying()
+            || exchange.is_cross_checking()
+            || exchange.owes_rosters_of_other_scopes();
         let has_swapped_unattached = exchange.has_swapped_unattached();
         let may_lack_unattached = exchange.may_lack_unattached();
         let speaks_for_all = exchange.has_every_revocation_of_peer();

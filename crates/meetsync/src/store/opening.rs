@@ -90,6 +90,7 @@ impl Store {
             has_earlier_format: earlier_format.is_some().into(),
             on_lost_rosters: Default::default(),
             continuity: None.into(),
+            dropped_keys: None.into(),
         };
         store.take_ownership(&manifest, earlier_format);
         let packing =

@@ -17,6 +17,8 @@ use crate::trust::LogPoint;
 
 /// Enough for the inquiries to at least 16 peers, in 32 KB.
 const REMEMBERED: usize = 1024;
+/// Enough for cross-checks of 2 MB in all. Twice as many may be kept, in under 0.5 MB.
+const REMEMBERED_RANGES: usize = 7000;
 /// This many keys may be put at the front of a list before it is made anew. That is a quarter of one inquiry.
 const MOST_MOVED: usize = 256;
 
@@ -111,6 +113,31 @@ impl VainInquiries {
             digests.pop_front();
         }
         digests.push_back(digest);
+    }
+}
+
+/// A digest of a peer's keys in a range, and of the keys that it was asked about there.
+pub(crate) type Checked = [u8; 16];
+
+/// The ranges in which a cross-check has found nothing: the latest, and those before them.
+#[derive(Default)]
+pub(crate) struct CheckedInVain(Mutex<[HashSet<Checked>; 2]>);
+
+impl CheckedInVain {
+    pub fn contains(&self, name: &Checked) -> bool {
+        let is_known = self.0.lock().iter().any(|names| names.contains(name));
+        if is_known {
+            self.remember(*name);
+        }
+        is_known
+    }
+
+    pub fn remember(&self, name: Checked) {
+        let [latest, earlier] = &mut *self.0.lock();
+        if latest.len() == REMEMBERED_RANGES {
+            *earlier = std::mem::take(latest);
+        }
+        latest.insert(name);
     }
 }
 

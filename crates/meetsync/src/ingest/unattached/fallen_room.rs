@@ -98,21 +98,28 @@ impl Ledger {
             verified.iter().filter_map(|fact| Some((fact.revoked_key()?, fact.author()))).collect_vec();
         let (view, mut taken, mut enrolled) =
             (self.store().view()?, UnattachedTaken::default(), HashSet::new());
+        let dropped = self.store().dropped_keys()?;
         for (key, _) in &keys {
-            enrolled.extend(view.first_subtree(key)?.map(|_| *key));
+            enrolled.extend(dropped.is_prepaid(&view, key)?.then_some(*key));
         }
         let mut commit = |facts: &[&Verified], are_quiet: bool| {
-            let (mut builder, mut new) = (CommitBuilder::begin(self, facts.iter().copied(), None)?, 0);
+            let (mut builder, mut new, mut new_bytes) =
+                (CommitBuilder::begin(self, facts.iter().copied(), None)?, 0, 0);
             if are_quiet && builder.is_in_reserve && !facts.is_empty() {
                 return Err(StoreError::Full);
             }
             builder.quiet = facts.iter().filter(|_| are_quiet).map(|fact| fact.id()).collect();
             for (fact, key) in facts.iter().filter_map(|fact| Some((fact, fact.revoked_key()?))) {
-                if !builder.transaction.is_revoked(&key)? {
-                    new += u64::from(matches!(builder.admit(fact, FactSource::Peer)?, AddOutcome::New));
+                if !builder.transaction.is_revoked(&key)?
+                    && matches!(builder.admit(fact, FactSource::Peer)?, AddOutcome::New)
+                {
+                    (new, new_bytes) = (new + 1, new_bytes + fact.bytes().len() as u64);
                 }
             }
-            builder.commit().map(|()| taken.new += if are_quiet { 0 } else { new })
+            builder.commit()?;
+            taken.new += if are_quiet { 0 } else { new };
+            taken.new_bytes += new_bytes;
+            Ok(())
         };
         let committed = self.with_fallen_room(&keys, pause, |fitting| {
             let fits = |fact: &&Verified| fact.revoked_key().is_some_and(|key| fitting.contains(&key));
@@ -173,7 +180,7 @@ impl Ledger {
             let (mut unpaid, mut fitting) = (Room::new(view, unattached), HashSet::new());
             for (key, signer, fallen) in placed {
                 if fallen.and_then(|fallen| rooms.get_mut(&fallen)).is_none_or(|room| room.take(&key))
-                    && (view.first_subtree(&key)?.is_some() || unpaid.take(Some(signer))?)
+                    && (unattached.dropped.is_prepaid(view, &key)? || unpaid.take(Some(signer))?)
                 {
                     fitting.insert(key);
                 }

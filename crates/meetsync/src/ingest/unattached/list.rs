@@ -10,13 +10,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashSet;
+use itertools::Itertools;
 
 use super::UnattachedOffer;
 use super::room::KnownSigners;
 use super::table::{Changes, UnattachedTable};
 use crate::fact::{Date, Fact, Key, Role};
 use crate::platform::work;
-use crate::store::{Generation, Position, Result, Subtree, UnmarkedCursor, UnmarkedSearch, View};
+use crate::store::{
+    DroppedKeys, Generation, Position, Result, Subtree, UnmarkedCursor, UnmarkedSearch, View,
+};
 
 const NEWS_AT_ONCE: usize = 16;
 /// The reads of one piece of the work.
@@ -28,6 +31,10 @@ pub(super) struct Unattached {
     as_of: Option<Position>,
     searched_to: UnmarkedCursor,
     pub by_key: Arc<UnattachedTable>,
+    /// The first bytes of the keys that are left out of it since a refused thief may have planted their revocations, in
+    /// ascending order.
+    pub planted: Arc<[[u8; 8]]>,
+    pub dropped: DroppedKeys,
     /// Each is made when it is first needed.
     pub offer: Option<Arc<UnattachedOffer>>,
     pub digest: Option<[u8; 32]>,
@@ -52,6 +59,7 @@ struct Pass {
     unchecked: Vec<Key>,
     /// What it has found.
     changes: Changes,
+    planted: Vec<[u8; 8]>,
     /// So that the unattached revocations of one sponsor share its chain.
     sponsors: HashSet<Subtree>,
     has_seen_fall: bool,
@@ -86,15 +94,26 @@ pub(super) struct Enrolled {
     pub at: Position,
 }
 
+enum Standing {
+    Unattached(UnattachedRevocation),
+    /// It is quiet, and a refused thief may have planted it.
+    Planted,
+    Other,
+}
+
 impl UnattachedRevocation {
     /// `None` unless `key` is revoked and has no live enrollment. A quiet one that a refused thief may have planted is left out.
     pub fn find(view: &View, key: &Key) -> Result<Option<Self>> {
+        Ok(if let Standing::Unattached(found) = Self::look_up(view, key)? { Some(found) } else { None })
+    }
+
+    fn look_up(view: &View, key: &Key) -> Result<Standing> {
         if view.is_enrolled(key)? {
-            return Ok(None);
+            return Ok(Standing::Other);
         }
-        let Some(record) = view.revoking(key)? else { return Ok(None) };
+        let Some(record) = view.revoking(key)? else { return Ok(Standing::Other) };
         let signed = |revocation: &Fact| (revocation.author(), revocation.date());
-        let Some((signer, date)) = record.fact.revocation().map(signed) else { return Ok(None) };
+        let Some((signer, date)) = record.fact.revocation().map(signed) else { return Ok(Standing::Other) };
         let enrolled = view.first_enrollment(key)?.map(|link| Enrolled {
             sponsor: link.chain.clone(),
             at: link.at,
@@ -105,14 +124,14 @@ impl UnattachedRevocation {
             (Some(enrolled), true) if !view.came_unenrolled(key, &record)? => {
                 match was_member_at(view, &signer, record.at)? {
                     true => Known::Enrollment(enrolled),
-                    false => return Ok(None),
+                    false => return Ok(Standing::Planted),
                 }
             }
             (Some(enrolled), false) => Known::Enrollment(enrolled),
             (None, false) => Known::Signer(signer, date.to_be_bytes(), record.is_of_member),
             (_, true) => Known::SignerOfQuiet(signer),
         };
-        Ok(Some(Self { revoked_at: record.at, known }))
+        Ok(Standing::Unattached(Self { revoked_at: record.at, known }))
     }
 
     pub fn enrolled(&self) -> Option<&Enrolled> {
@@ -134,12 +153,14 @@ fn was_member_at(view: &View, key: &Key, at: Position) -> Result<bool> {
 
 impl Unattached {
     /// Starts a list for which all the work is still to be done.
-    pub fn new(view: &View) -> Self {
+    pub fn new(view: &View, dropped: DroppedKeys) -> Self {
         Self {
             generation: view.generation(),
             as_of: None,
             searched_to: UnmarkedCursor::default(),
             by_key: Arc::default(),
+            planted: Arc::default(),
+            dropped,
             offer: None,
             digest: None,
             edition: 0,
@@ -151,7 +172,7 @@ impl Unattached {
     }
 
     pub fn start_again(&mut self) {
-        (self.as_of, self.searched_to, self.pass, self.by_key) = Default::default();
+        (self.as_of, self.searched_to, self.pass, self.by_key, self.planted) = Default::default();
         (self.offer, self.digest, self.edition) = (None, None, self.edition + 1);
     }
 
@@ -220,8 +241,11 @@ impl Unattached {
     }
 
     fn take_in(&mut self, pass: Pass) {
-        if pass.has_seen_fall || !pass.changes.is_empty() {
+        if pass.has_seen_fall || !pass.changes.is_empty() || !pass.planted.is_empty() {
             (self.offer, self.edition) = (None, self.edition + 1);
+        }
+        if !pass.planted.is_empty() {
+            self.planted = self.planted.iter().copied().chain(pass.planted).sorted().dedup().collect();
         }
         if !pass.changes.is_empty() {
             self.digest = None;
@@ -246,6 +270,7 @@ impl Pass {
             search,
             unchecked: Vec::new(),
             changes: Changes::default(),
+            planted: Vec::new(),
             sponsors: HashSet::new(),
             has_seen_fall: false,
         })
@@ -260,13 +285,18 @@ impl Pass {
 
     fn step(&mut self, listed: &UnattachedTable) -> Result<()> {
         if let Some(key) = self.unchecked.pop() {
-            if self.get(listed, &key).is_none()
-                && let Some(mut unattached_revocation) = UnattachedRevocation::find(&self.view, &key)?
-            {
-                if let Known::Enrollment(Enrolled { sponsor, .. }) = &mut unattached_revocation.known {
-                    *sponsor = self.sponsors.get_or_insert(sponsor.clone()).clone();
+            if self.get(listed, &key).is_none() {
+                match UnattachedRevocation::look_up(&self.view, &key)? {
+                    Standing::Unattached(mut unattached_revocation) => {
+                        if let Known::Enrollment(Enrolled { sponsor, .. }) = &mut unattached_revocation.known
+                        {
+                            *sponsor = self.sponsors.get_or_insert(sponsor.clone()).clone();
+                        }
+                        self.changes.insert(key, Some(unattached_revocation));
+                    }
+                    Standing::Planted => self.planted.push(key.0.as_chunks().0[0]),
+                    Standing::Other => {}
                 }
-                self.changes.insert(key, Some(unattached_revocation));
             }
         } else if self.enrolled_to < self.view.end() {
             self.read_late_enrollment(listed)?;

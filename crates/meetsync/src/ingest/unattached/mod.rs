@@ -5,7 +5,7 @@
 //! `offer` of its unattached revocations.
 //!
 //! A revocation is **prepaid** if the store holds an enrollment of its key, since each enrollment is charged for one
-//! revocation. A thief can make any number of unattached revocations. So the offer is capped, and so is the `room` for
+//! revocation. It stays so once a compaction has dropped that. A thief can make any number of unattached revocations. So the offer is capped, and so is the `room` for
 //! those that are not prepaid. `journal/bugs/bug-13-revocations-left-behind.md` has the reasons.
 
 mod by_signer;
@@ -31,7 +31,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-pub(crate) use dead_keys::DeadKeys;
+pub(crate) use dead_keys::{Checked, DeadKeys};
 pub(crate) use drawn_markers::{draw_markers, salted_lot};
 pub(crate) use offer::{Offered, UnattachedOffer};
 pub(crate) use pages::{MAX_UNATTACHED_PAGES, NAMES_IN_PAGE, Page};
@@ -46,17 +46,17 @@ use crate::revocations::{Origin, Stake};
 use crate::store::{Position, Result, StoreError, View};
 use crate::trust::LogPoint;
 use cache_file::CacheFile;
-use dead_keys::VainInquiries;
+use dead_keys::{CheckedInVain, VainInquiries};
 use list::{Unattached, UnattachedRevocation};
 use pages::HeardPages;
-use revoked_subkeys::NO_SIGNER;
+use revoked_subkeys::{NO_SIGNER, Subkeys};
 use room::Room;
 use vain_rounds::VainRounds;
 
 /// With more new revocations than this, going through the index is quicker than reading them.
 const MOST_READ: usize = 1024;
 
-/// What is kept between meetings, besides the list. Only `dead` and `subkeys` follow from the store.
+/// What is kept between meetings, besides the list. Only the last three follow from the store.
 #[derive(Default)]
 pub(super) struct UnattachedCache {
     heard: HeardPages,
@@ -64,8 +64,10 @@ pub(super) struct UnattachedCache {
     /// Keeps those two across a restart.
     file: CacheFile,
     in_vain: VainInquiries,
+    checked: CheckedInVain,
     dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
     subkeys: Mutex<Option<Arc<RevokedSubkeys>>>,
+    all_subkeys: Mutex<Option<(LogPoint, Subkeys)>>,
 }
 
 /// The first bytes of a key whose revocation to ask a peer for. The revocation is prepaid if an enrollment of the key
@@ -92,14 +94,16 @@ impl Ledger {
         &self.unattached.in_vain
     }
 
+    pub(crate) fn checked_in_vain(&self) -> &CheckedInVain {
+        &self.unattached.checked
+    }
+
     /// At least the first `least` dead keys. Calls `pause` between pieces of the work, with no lock held.
     pub(crate) fn dead_keys(&self, least: usize, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
-        let kept = self
-            .unattached
-            .dead
-            .lock()
-            .clone()
-            .filter(|(_, dead)| !dead.has_more || dead.unrevoked.len() >= least + dead.moved);
+        let kept =
+            self.unattached.dead.lock().clone().filter(|(_, dead)| {
+                !dead.has_more || dead.unrevoked.len() >= least.saturating_add(dead.moved)
+            });
         let view = self.store().view()?;
         // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
         let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view).ok().flatten()) {
@@ -179,6 +183,9 @@ impl Ledger {
                         is_paid: true,
                         below: None,
                     }));
+                } else if unattached.dropped.has(&key) {
+                    let is_lacked = view.revoking_any(&key)?.next().transpose()?.is_none();
+                    wanted.extend(is_lacked.then_some(WantedUnattached { key, is_paid: true, below: None }));
                 } else if !without_room.contains(&signer)
                     && view.revoking_any(&key)?.next().transpose()?.is_none()
                 {
@@ -231,7 +238,7 @@ impl Ledger {
                 if commit_builder.transaction.is_revoked(&key)? {
                     continue;
                 }
-                let is_unpaid = view.first_subtree(&key)?.is_none();
+                let is_unpaid = !unattached.dropped.is_prepaid(view, &key)?;
                 if is_unpaid && !room.take(Some(fact.author()))? {
                     taken.left_strangers |= view.first_subtree(&fact.author())?.is_none();
                     continue;

@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
@@ -37,9 +38,11 @@ pub(crate) struct UnattachedOffer {
     /// Those of the `chosen` pages of which neither the keys nor the signers were known.
     pub of_strangers: Vec<Page>,
     /// The keys of all unattached revocations in ascending order, and whether each is named above.
-    pub keys: Vec<[u8; 8]>,
+    pub keys: Arc<[[u8; 8]]>,
     pub is_whole: bool,
     unnamed: Vec<[u8; 8]>,
+    /// The keys of those that a refused thief may have planted, in ascending order. Only a cross-check finds them.
+    pub withheld: Arc<[[u8; 8]]>,
     /// A digest of all the revocations in the groups of which not all are chosen. A peer hears of every other
     /// revocation anyway.
     pub digest: [u8; 32],
@@ -77,7 +80,11 @@ impl Placed<'_> {
     }
 }
 
-pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<UnattachedOffer> {
+pub(super) fn choose(
+    view: &View,
+    unattached: &UnattachedTable,
+    planted: &[[u8; 8]],
+) -> Result<UnattachedOffer> {
     let signers = SignerChains::of(view, unattached)?;
     let Groups { all: groups, by_key } = Groups::of(view, unattached, &signers)?;
     let most = |group: &[Key]| {
@@ -132,6 +139,10 @@ pub(super) fn choose(view: &View, unattached: &UnattachedTable) -> Result<Unatta
     let named = HashSet::<_>::from_iter(names.map(|name| name.key));
     offer.keys = by_key.iter().map(|(key, _)| key.0.as_chunks().0[0]).dedup().collect();
     offer.unnamed = offer.keys.iter().filter(|key| !named.contains(*key)).copied().collect();
+    let all =
+        unattached.iter().filter(|_| by_key.len() < unattached.len()).map(|(key, _)| key.0.as_chunks().0[0]);
+    let withheld = all.merge(planted.iter().copied()).dedup();
+    offer.withheld = withheld.filter(|key| offer.keys.binary_search(key).is_err()).collect();
     offer.is_whole = offer.unnamed.is_empty();
     let in_part = by_key.iter().filter(|(_, index)| chosen[*index] < groups[*index].members.len());
     offer.digest = super::digest_of(in_part.map(|(key, _)| *key));

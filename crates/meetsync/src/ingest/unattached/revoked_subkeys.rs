@@ -5,7 +5,8 @@
 //! [`NO_SIGNER`]: the peer takes only the revocations of keys of which it has an enrollment. Taking all of them would
 //! fill its room for unattached revocations.
 //!
-//! If the keys are too many for the pages, each meeting draws some of the others, so none stays behind for good.
+//! Only the latest are named to a peer that can cross-check the others. For any other peer they go in pages, and if they
+//! are too many for those, each meeting draws some of the rest.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use crate::fact::Key;
 use crate::store::address::Tier;
 use crate::store::sums::Digest;
 use crate::store::{Item, Position, Result, StoreError, View};
+use crate::trust::LogPoint;
 
 pub(super) const NO_SIGNER: [u8; 8] = [0; 8];
 /// One meeting names this many of the keys that have no place in the pages, in 2.5 KB.
@@ -36,7 +38,28 @@ pub(crate) struct RevokedSubkeys {
     made_for: ([u8; 16], usize),
 }
 
+/// The first bytes of all the keys that are enrolled as subkeys, in ascending order.
+#[derive(Clone, Default)]
+pub(crate) struct Subkeys {
+    pub revoked: Arc<[[u8; 8]]>,
+    pub unrevoked: Arc<[[u8; 8]]>,
+}
+
 impl Ledger {
+    pub(crate) fn subkeys(&self) -> Result<Subkeys> {
+        let (view, mut kept) = (self.store().view()?, self.unattached.all_subkeys.lock());
+        if let Some((_, subkeys)) = kept.as_ref().filter(|(as_of, _)| *as_of == LogPoint::of(&view)) {
+            return Ok(subkeys.clone());
+        }
+        let (mut revoked, mut unrevoked) = (Vec::new(), Vec::new());
+        view.visit_subkeys(|key, is_revoked| {
+            if is_revoked { &mut revoked } else { &mut unrevoked }.push(key)
+        })?;
+        let subkeys = Subkeys { revoked: revoked.into(), unrevoked: unrevoked.into() };
+        *kept = Some((LogPoint::of(&view), subkeys.clone()));
+        Ok(subkeys)
+    }
+
     /// Calls `pause` between pieces of the work, with no lock held.
     pub(crate) fn revoked_subkeys(
         &self,

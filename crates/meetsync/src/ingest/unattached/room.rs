@@ -85,11 +85,13 @@ impl<'a> Room<'a> {
     pub fn count(&mut self) -> Result<()> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
         let unpaid =
-            held.by_key.iter().filter_map(|(_, unattached_revocation)| match unattached_revocation.known {
-                Known::Enrollment(_) => None,
-                Known::Signer(signer, ..) => Some((unattached_revocation.revoked_at, signer, false)),
-                Known::SignerOfQuiet(signer) => Some((unattached_revocation.revoked_at, signer, true)),
-            });
+            held.by_key.iter().filter(|(key, _)| !held.dropped.has(&key.0.as_chunks().0[0])).filter_map(
+                |(_, unattached_revocation)| match unattached_revocation.known {
+                    Known::Enrollment(_) => None,
+                    Known::Signer(signer, ..) => Some((unattached_revocation.revoked_at, signer, false)),
+                    Known::SignerOfQuiet(signer) => Some((unattached_revocation.revoked_at, signer, true)),
+                },
+            );
         let all = unpaid.chain(held.taken_since.iter().copied());
         let mut by_strangers = Vec::new();
         for (at, key, is_quiet) in all {

@@ -47,8 +47,14 @@ impl UnattachedList {
 
     /// A digest of the keys of the unattached revocations. `None` if they cannot be listed in about so many `reads`.
     pub fn digest(&self, store: &Store, reads: u64) -> Result<Option<[u8; 32]>> {
-        self.if_soon_listed(store, reads, |unattached| {
-            *unattached.digest.get_or_insert_with(|| digest_of(unattached.by_key.iter().map(|(key, _)| key)))
+        self.if_soon_listed(store, reads, digest)
+    }
+
+    /// The same, but it also covers the revocations that a refused thief may have planted.
+    pub fn digest_with_planted(&self, store: &Store, reads: u64) -> Result<Option<[u8; 32]>> {
+        self.if_soon_listed(store, reads, |unattached| match (digest(unattached), &*unattached.planted) {
+            (digest, []) => digest,
+            (digest, planted) => blake3::keyed_hash(&digest, planted.as_flattened()).into(),
         })
     }
 
@@ -70,8 +76,13 @@ impl UnattachedList {
     /// work.
     pub fn offer(&self, store: &Store, pause: &dyn Fn()) -> Result<Arc<UnattachedOffer>> {
         let at_start = store.view()?;
-        let (view, edition, mut by_key, offer) = self.with(store, pause, |view, unattached| {
-            Ok((view.clone(), unattached.edition, unattached.by_key.clone(), unattached.offer.clone()))
+        let (view, edition, (mut by_key, planted), offer) = self.with(store, pause, |view, unattached| {
+            Ok((
+                view.clone(),
+                unattached.edition,
+                (unattached.by_key.clone(), unattached.planted.clone()),
+                unattached.offer.clone(),
+            ))
         })?;
         let mut missing = Changes::default();
         for (key, unattached_revocation) in enrolled_since(&at_start, &view)? {
@@ -81,7 +92,7 @@ impl UnattachedList {
         }
         if !missing.is_empty() {
             Arc::make_mut(&mut by_key).apply(missing);
-            return Ok(Arc::new(offer::choose(&view, &by_key)?));
+            return Ok(Arc::new(offer::choose(&view, &by_key, &planted)?));
         }
         if let Some(offer) = offer {
             return Ok(offer);
@@ -93,7 +104,7 @@ impl UnattachedList {
         if let Some(offer) = made_meanwhile {
             return Ok(offer);
         }
-        let offer = Arc::new(offer::choose(&view, &by_key)?);
+        let offer = Arc::new(offer::choose(&view, &by_key, &planted)?);
         if let Some(kept) = self.listed.lock().as_mut().filter(is_same) {
             kept.offer = Some(offer.clone());
         }
@@ -217,11 +228,18 @@ impl UnattachedList {
         }
         let view = store.view()?;
         kept.take_if(|kept| kept.generation != view.generation());
-        let unattached = kept.get_or_insert_with(|| Unattached::new(&view));
+        let unattached = match &mut *kept {
+            Some(unattached) => unattached,
+            none => none.insert(Unattached::new(&view, store.dropped_keys()?)),
+        };
         let is_listed = unattached.catch_up(&view, wanted(&view, unattached), reads);
         self.is_far_behind.store(reads == WHOLE_PIECE && matches!(is_listed, Ok(false)), Relaxed);
         is_listed?.then(|| work(&view, unattached)).transpose()
     }
+}
+
+fn digest(unattached: &mut Unattached) -> [u8; 32] {
+    *unattached.digest.get_or_insert_with(|| digest_of(unattached.by_key.iter().map(|(key, _)| key)))
 }
 
 fn latest(view: &View, _: &Unattached) -> Position {

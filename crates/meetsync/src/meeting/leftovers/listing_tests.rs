@@ -285,7 +285,7 @@ fn the_list_has_every_unattached_revocation_whatever_the_order_of_facts_maintena
                         |key: &Key| view.is_revoked(key).unwrap() && !view.is_enrolled(key).unwrap();
                     let unattached = members.iter().map(Member::key).filter(is_unattached);
                     let expected: BTreeSet<_> = unattached.map(|key| key.0.as_chunks().0[0]).collect();
-                    assert_eq!(scene.offer_while(|| {}).keys, Vec::from_iter(expected), "seed {seed}");
+                    assert_eq!(*scene.offer_while(|| {}).keys, Vec::from_iter(expected), "seed {seed}");
 
                     // The list of dead keys is updated in place, and must have all that a new one has.
                     let kept = scene.fixture.ledger.dead_keys(1024, &|| {}).unwrap();

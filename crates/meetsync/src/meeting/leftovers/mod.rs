@@ -6,11 +6,12 @@
 //! | in a subtree that is left out | `survey` |
 //! | that a full disk trusts, behind others that it declines | `full_disk` |
 //! | in a full subtree, of which the peer has yet to hear | `left_behind`, `marker_search` |
-//! | with no live enrollment, which is in no sum | `unattached` |
+//! | with no live enrollment, which is in no sum | `unattached`, `cross_check` |
 //!
 //! `probing` runs the first three, and `accounts` the fourth.
 
 pub(super) mod accounts;
+pub(super) mod cross_check;
 mod full_disk;
 pub(super) mod left_behind;
 pub(super) mod marker_search;

@@ -25,7 +25,7 @@ const FIRST_LISTED: usize = INQUIRIES_IN_VAIN * KEYS_IN_INQUIRY;
 const MOST_LISTED: usize = MAX_INQUIRIES * KEYS_IN_INQUIRY;
 
 /// Two keys may have the same hint, which wastes one name. The hint is salted, so a thief cannot aim for that.
-fn hint(salt: &[u8; 32], key: &ShortId) -> [u8; 3] {
+pub fn hint(salt: &[u8; 32], key: &ShortId) -> [u8; 3] {
     let factor = u64::from_le_bytes(salt.as_chunks().0[1]) | 1;
     u64::from_le_bytes(*key).wrapping_mul(factor).to_be_bytes().as_chunks().0[0]
 }
@@ -74,6 +74,8 @@ pub struct Inquiry {
     /// The keys that are still to be asked about, once they have been listed, and those of the open question.
     keys: Option<Vec<ShortId>>,
     open: Option<Vec<ShortId>>,
+    /// The keys that have been asked about, now or in vain before.
+    pub covered: Vec<ShortId>,
     /// The keys that were listed first, if there may be more.
     first_listed: Option<BTreeSet<ShortId>>,
     /// There may be more than all lists hold.
@@ -94,6 +96,7 @@ impl Inquiry {
             skipped: BTreeSet::new(),
             keys: None,
             open: None,
+            covered: Vec::new(),
             first_listed: None,
             has_unlisted: false,
             in_vain: 0,
@@ -102,7 +105,7 @@ impl Inquiry {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let keys: usize = self.keys.iter().chain(&self.open).map(Vec::capacity).sum();
+        let keys: usize = self.keys.iter().chain(&self.open).chain([&self.covered]).map(Vec::capacity).sum();
         size_of::<ShortId>()
             * (keys
                 + self.first_listed.as_ref().map_or(0, BTreeSet::len)
@@ -130,9 +133,14 @@ impl Inquiry {
         Ok(())
     }
 
+    /// Whether the peer may have revocations that this side neither holds nor has heard of.
+    pub fn has_unheard(&self, has_unheard_pages: bool) -> bool {
+        !self.skipped.is_empty() || (!self.has_the_rest && (has_unheard_pages || !self.more.is_whole))
+    }
+
     /// The next question, once all names that are to be heard have been gone through.
     pub fn next(&mut self, host: &Host, has_unheard: bool) -> Result<Option<Vec<[u8; 3]>>> {
-        if self.keys.is_none() && !self.has_the_rest && (has_unheard || !self.more.is_whole) {
+        if self.keys.is_none() && self.has_unheard(has_unheard) {
             let dead = host.dead_keys(FIRST_LISTED)?;
             let first = dead.unrevoked.iter().copied().take(FIRST_LISTED + dead.moved).collect_vec();
             self.first_listed = (first.len() >= FIRST_LISTED).then(|| first.iter().copied().collect());
@@ -142,6 +150,7 @@ impl Inquiry {
         while self.in_vain < self.most_in_vain
             && let Some(keys) = self.next_keys(host)?
         {
+            self.covered.extend(&keys);
             if self.skipped.is_empty() && host.ledger.vain_inquiries().contains(&self.digest(&keys)) {
                 self.in_vain += 1;
                 continue;
@@ -153,9 +162,11 @@ impl Inquiry {
 
     /// Whether the peer can have no prepaid revocation that this side has neither heard nor asked about, once all pages
     /// are heard and [`Self::next`] has no more. A partial peer may have that of any live key outside what it keeps.
-    pub fn leaves_nothing_to_draws(&self, is_peer_partial: bool) -> bool {
+    pub fn leaves_nothing_to_draws(&self, is_peer_partial: bool, is_checked: bool) -> bool {
         let has_asked_all = self.keys.as_ref().is_some_and(Vec::is_empty) && self.first_listed.is_none();
-        self.more.is_whole || self.has_the_rest || (has_asked_all && !self.has_unlisted && !is_peer_partial)
+        self.more.is_whole
+            || self.has_the_rest
+            || ((is_checked || (has_asked_all && !self.has_unlisted)) && !is_peer_partial)
     }
 
     fn next_keys(&mut self, host: &Host) -> Result<Option<Vec<ShortId>>> {

@@ -40,7 +40,9 @@ impl Summary {
             // Their revoked keys always differ. Of those that have no marker in these spans, only the unattached
             // revocations cross.
             let ledger = context.host.ledger;
-            let Some(unattached) = ledger.unattached_list.digest(ledger.store(), LISTING_READS)? else {
+            let Some(unattached) =
+                ledger.unattached_list.digest_with_planted(ledger.store(), LISTING_READS)?
+            else {
                 return Ok(None);
             };
             postcard::to_stdvec(&(unattached, &spans)).expect("any list of bytes can be packed")

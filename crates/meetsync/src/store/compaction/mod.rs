@@ -148,7 +148,10 @@ impl Store {
             kept_facts if matches!(keep, Keep::AllButCutOff(..)) && new.dropped_from(old) == 0 => {
                 Ok(Compaction { kept_facts, dropped_facts: 0, freed_bytes: 0 })
             }
-            _ => self.catch_up(&mut new).and_then(|()| self.swap_in(&mut new)),
+            _ => self
+                .add_dropped_keys(std::mem::take(&mut new.dropped_keys))
+                .and_then(|()| self.catch_up(&mut new))
+                .and_then(|()| self.swap_in(&mut new)),
         });
         // The old store is still the one in force. Files that cannot be removed now are removed at the next start.
         if old.check().is_ok() {

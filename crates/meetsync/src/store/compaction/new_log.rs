@@ -40,6 +40,8 @@ pub struct NewLog<'a> {
     owner: Option<Owner>,
     /// The revocations that the old log had only inside notices.
     unwrapped: u64,
+    /// The first bytes of the keys whose enrollments have been left out.
+    pub dropped_keys: Vec<[u8; 8]>,
 }
 
 impl<'a> NewLog<'a> {
@@ -47,7 +49,16 @@ impl<'a> NewLog<'a> {
         let log = Log::open(&*store.disk, &[Extent::open_ended(start)], old.network, Health::silent())?;
         let mut view = View::empty(old.network, &store.options, log, Health::silent());
         view.end = start;
-        Ok(Self { store, view, file, start, packed: Packed::default(), owner: None, unwrapped: 0 })
+        Ok(Self {
+            store,
+            view,
+            file,
+            start,
+            packed: Packed::default(),
+            owner: None,
+            unwrapped: 0,
+            dropped_keys: Vec::new(),
+        })
     }
 
     pub fn begin(store: &'a Store, old: &View, start: Position, keep: Keep) -> Result<Self> {
@@ -170,6 +181,7 @@ impl<'a> NewLog<'a> {
                     self.unwrapped += u64::from(!was_held);
                     self.append(old, revocation.clone())?;
                 }
+                Fate::CutOff(Some(key)) => self.dropped_keys.push(key.0.as_chunks().0[0]),
                 _ => {}
             }
         }

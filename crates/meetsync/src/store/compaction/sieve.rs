@@ -16,7 +16,8 @@ pub enum Fate {
     Stays(Record),
     /// Another record holds the same fact.
     Repeated,
-    CutOff,
+    /// With the key that it enrolls, if any.
+    CutOff(Option<Key>),
     /// A notice that is cut off leaves its revocation, unless the key has another.
     LeavesRevocation {
         key: Key,
@@ -30,7 +31,7 @@ impl Fate {
     pub fn record(&self) -> Option<&Record> {
         match self {
             Self::Stays(record) | Self::LeavesRevocation { revocation: record, .. } => Some(record),
-            Self::Repeated | Self::CutOff => None,
+            Self::Repeated | Self::CutOff(_) => None,
         }
     }
 }
@@ -66,7 +67,7 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
             return flagged(old, record).map(Fate::Stays);
         }
         let Some((revocation, key)) = fact.revocation().zip(fact.revoked_key()) else {
-            return Ok(Fate::CutOff);
+            return Ok(Fate::CutOff(fact.as_enrollment().and(fact.subject())));
         };
         let was_held = old.get(&revocation.id())?.is_some();
         Ok(Fate::LeavesRevocation {
@@ -117,7 +118,7 @@ impl Store {
         let search = |stretch: Result<Records>| -> Result<_> {
             let mut records = stretch?;
             while let Some(record) = records.next().transpose()? {
-                if matches!(fate_of(record)?, Fate::CutOff | Fate::LeavesRevocation { .. }) {
+                if matches!(fate_of(record)?, Fate::CutOff(_) | Fate::LeavesRevocation { .. }) {
                     return Ok(None);
                 }
             }

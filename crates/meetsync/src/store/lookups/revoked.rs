@@ -1,6 +1,6 @@
 //! Goes through all the revoked keys, in the index alone.
 
-use crate::fact::Key;
+use crate::fact::{Key, Role};
 use crate::store::Item;
 use crate::store::address::Span;
 use crate::store::error::Result;
@@ -31,6 +31,24 @@ impl View {
         while let Some(key) = scan.rest().and_then(|(key, _)| key.first_chunk().copied()) {
             visit(Key(key));
             scan.advance()?;
+        }
+        Ok(())
+    }
+
+    /// Visits the first bytes of each key that is enrolled as a subkey, in ascending order, with whether it is revoked.
+    pub(crate) fn visit_subkeys(&self, mut visit: impl FnMut([u8; 8], bool)) -> Result<()> {
+        let mut enrolled = self.index.scan(&schema::enrollments())?;
+        let mut revoked = self.index.scan(&schema::revocations())?;
+        while let Some((start, role)) = enrolled.rest().and_then(|(fields, _)| fields.split_first_chunk()) {
+            if role != [Role::Subkey as u8] {
+                enrolled.advance()?;
+                continue;
+            }
+            while revoked.rest().is_some_and(|(key, _)| *key < start[..]) {
+                revoked.advance()?;
+            }
+            visit(*start, revoked.rest().is_some_and(|(key, _)| key.starts_with(start)));
+            enrolled.skip_group(size_of::<[u8; 8]>())?;
         }
         Ok(())
     }

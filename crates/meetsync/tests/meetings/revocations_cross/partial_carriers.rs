@@ -57,7 +57,6 @@ fn nor_does_a_flood_by_its_own_sponsor() {
 }
 
 #[test]
-#[should_panic(expected = "crosses_behind")] // Known issue: bug 2400.
 fn nor_does_a_larger_one() {
     both_ways(|order| assert!(crosses_behind(16_000, 1, order)));
 }
@@ -120,6 +119,37 @@ fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_nam
             assert!(stolen.iter().all(|subkey| is_revoked(&depot, subkey)));
         }
     });
+}
+
+/// Whether the revocation of another region's subkey crosses from among more than the phone names or draws.
+fn old_one_crosses(is_peer_whole: bool) -> bool {
+    let net = Network::new();
+    let sponsor = &net.teams[1][1];
+    let stolen = Vec::from_iter((0..20).map(|_| net.enroll(sponsor, Role::Subkey)));
+    let depot = net.device(&net.root, &Vec::from_iter(stolen.iter().map(Member::enrollment)));
+    let small = Settings {
+        caps: Caps { unattached_per_offer: 96, unattached_pages: 2, ..settings().caps },
+        ..keeping(&["r0"])
+    };
+    let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
+    reconcile([&phone, &depot]);
+    let peer = if is_peer_whole { depot } else { caught_up(&net, &net.teams[1][2], &["r1"], &depot) };
+    give(&phone, &replaced(&net, sponsor, 1000, 0).1);
+    give(&phone, &Vec::from_iter(stolen.iter().map(|subkey| sponsor.revoke_on(0, subkey, &[]))));
+    give(&phone, &replaced(&net, sponsor, 1000, 1).1);
+    reconcile([&phone, &peer]);
+    stolen.iter().all(|subkey| is_revoked(&peer, subkey))
+}
+
+#[test]
+fn an_old_one_crosses_to_a_partial_peer_that_trusts_the_key() {
+    assert!(old_one_crosses(false));
+}
+
+#[test]
+#[should_panic(expected = "old_one_crosses")] // Known issue: bug 12600.
+fn so_does_an_old_one_to_a_whole_peer() {
+    assert!(old_one_crosses(true));
 }
 
 /// Whether a phone that holds so many revocations by each device of another region takes the unattached revocation of a
@@ -253,7 +283,6 @@ fn idle_bytes_among(regions: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "idle_bytes_among")] // Known issue: bug 2454.
 fn the_revoked_subkeys_of_several_regions_are_named_only_once() {
     assert!(idle_bytes_among(4) < 20_000);
 }

@@ -104,8 +104,11 @@ fn what_a_refused_thief_has_planted_stays_quiet_in_a_snapshot() {
     for (name, carrier) in
         [("depot", &depot), ("provisioned device", &provisioned(&net, net.platform(), &depot))]
     {
-        meet(&third, carrier);
-        let got = puppets.iter().filter(|it| is_revoked(&third, it)).count();
+        let stranger = net.device(&net.teams[23][4], &[]);
+        [&third, &stranger].into_iter().for_each(|it| _ = meet(it, carrier));
+        let got = puppets.iter().filter(|it| is_revoked(&stranger, it)).count();
         assert!(got <= 64, "the {name} has passed on {got}");
+        // It holds the enrollments, so it gets all, and keeps them quiet.
+        assert!(puppets.iter().all(|it| is_revoked(&third, it)) && count_held(&third, &junk) <= 64, "{name}");
     }
 }

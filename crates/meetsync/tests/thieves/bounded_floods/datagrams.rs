@@ -370,7 +370,8 @@ fn a_revoked_thief_gets_no_more_passed_on_by_radio_than_by_calling_and_her_repla
     let third = net.device(&net.teams[22][4], &puppets.iter().map(Member::enrollment).collect_vec());
     [&relay, &neighbour, &third].into_iter().for_each(|device| give(device, &[net.depose(0)]));
     let mut radio = relay.broadcast(256).unwrap();
-    let junk = puppets.iter().map(|puppet| whole(&net.revoke(thief, puppet))).collect_vec();
+    let revocations = puppets.iter().map(|puppet| net.revoke(thief, puppet)).collect_vec();
+    let junk = revocations.iter().map(whole).collect_vec();
     for (datagram, puppet) in junk.iter().zip(&puppets) {
         assert_eq!(radio.hear(datagram).unwrap(), Heard::Revoked { key: puppet.key() });
     }
@@ -379,9 +380,13 @@ fn a_revoked_thief_gets_no_more_passed_on_by_radio_than_by_calling_and_her_repla
     assert_eq!(work::so_far().signatures, before);
 
     sent_in(&mut radio, 1200).iter().for_each(|datagram| _ = neighbour.hear_datagram(datagram).unwrap());
-    meetsync_testkit::link::meet(&third, &relay);
+    let stranger = net.device(&net.teams[23][4], &[net.depose(0)]);
+    [&third, &stranger].into_iter().for_each(|device| _ = meetsync_testkit::link::meet(device, &relay));
     // Five of the 64 places are kept for her team's own devices.
-    for device in [&neighbour, &third] {
+    for device in [&neighbour, &stranger] {
         assert_eq!(puppets.iter().filter(|puppet| is_revoked(device, puppet)).count(), 59);
     }
+    // A peer that holds the enrollments gets the others too, and keeps them quiet.
+    assert!(puppets.iter().all(|puppet| is_revoked(&third, puppet)));
+    assert_eq!(meetsync_testkit::network::count_held(&third, &revocations), 59);
 }

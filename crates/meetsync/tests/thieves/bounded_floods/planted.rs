@@ -16,7 +16,7 @@ fn bytes_of_meeting(dialer: &Device, listener: &Device) -> u64 {
 }
 
 #[test]
-fn they_cost_other_devices_no_more_than_64_and_a_teammates_among_them_is_not_lost() {
+fn they_cost_other_devices_no_more_than_64_or_their_enrollments_and_a_teammates_among_them_is_not_lost() {
     let (net, count) =
         (Network::new(), std::env::var("PUPPETS").map_or(2000, |count| count.parse().unwrap()));
     let thief = &net.teams[0][0];
@@ -34,15 +34,20 @@ fn they_cost_other_devices_no_more_than_64_and_a_teammates_among_them_is_not_los
         [&depot, &peer, &newcomer].map(|it| count_held(it, &junk))
     );
     assert!(count_held(&peer, &junk) <= 64 && count_held(&newcomer, &junk) <= 64);
-    assert!(bytes[0] < 20_000 && bytes[2] < 4000);
+    // They cross once, and only to a device that holds the enrollments.
+    let once: u64 = junk.iter().map(|fact| fact.bytes().len() as u64 + 24).sum();
+    assert!(bytes[0] < 20_000 + once && bytes[1] < 4000 && bytes[2] < 4000 && bytes[3] < 20_000);
+    assert!(keys.iter().all(|key| is_revoked(&peer, key)));
 
     depot.compact(&mut |_, _| {}).unwrap();
     bytes_of_meeting(&peer, &depot);
     assert!(count_held(&peer, &junk) <= 64);
-    let lost = keys.iter().find(|key| !is_revoked(&peer, key)).unwrap();
-    give(&peer, &[net.enroll_again(&net.teams[9][0], lost, Role::Device).enrollment()]);
-    meet(&peer, &depot);
-    assert!(is_revoked(&depot, lost) && is_revoked(&peer, lost));
+    bytes_of_meeting(&newcomer, &depot);
+    assert!(count_held(&newcomer, &junk) <= 64);
+    let lost = keys.iter().find(|key| !is_revoked(&newcomer, key)).unwrap();
+    give(&newcomer, &[net.enroll_again(&net.teams[9][0], lost, Role::Device).enrollment()]);
+    meet(&newcomer, &depot);
+    assert!(is_revoked(&depot, lost) && is_revoked(&newcomer, lost));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The messages of feature bit 0, which go only to a peer that has offered it. The bytes follow `docs/protocol.md`.
 
-use meetsync::meeting::wire::{List, Message, MoreUnattached, Offer, UnattachedMessage};
+use meetsync::meeting::wire::{CheckMessage, List, Message, MoreUnattached, Offer, Set, UnattachedMessage};
 
 use super::{assert_is_read_and_written_back, encode, variants};
 
@@ -41,4 +41,28 @@ fn they_are_still_written_and_read_in_the_same_way() {
         assert_is_read_and_written_back::<Message>(&bytes);
     }
     assert_eq!(Offer::default().features & 1, 1);
+}
+
+#[test]
+fn so_are_those_of_the_cross_check() {
+    let (named, hinted) =
+        (List(vec![(*b"its from", *b"its last")]), List(vec![(*b"the from", *b"the last")]));
+    let ask = CheckMessage::Ask { set: Set::Unattached, named, hinted, hints: List(vec![*b"one"]) };
+    let frozen: [(CheckMessage, &[u8]); 6] = [
+        (CheckMessage::Able, b"\x00"),
+        (CheckMessage::Sizes([1, 300, 0]), b"\x01\x01\xac\x02\x00"),
+        (CheckMessage::WantRanges(Set::Subkeys, 12), b"\x02\x00\x0c"),
+        (CheckMessage::WantRanges(Set::Withheld, 1), b"\x02\x02\x01"),
+        (ask, b"\x04\x01\x01its fromits last\x01the fromthe last\x01one"),
+        (CheckMessage::Done, b"\x05"),
+    ];
+    let written = |message| Message::Unattached(UnattachedMessage::Check(message)).to_bytes().unwrap();
+    let ranges: &[u8] = b"\x03\x01\xac\x02a range's digest";
+    for (message, bytes) in frozen.clone() {
+        assert_eq!(written(message), [&[100], bytes].concat());
+    }
+    for bytes in frozen.map(|(_, bytes)| bytes).into_iter().chain([ranges]) {
+        let bytes = [&[100], bytes].concat();
+        assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
 }

@@ -326,8 +326,18 @@ fn nor_does_a_retirement_make_a_device_read_its_many_dead_keys_again() {
 }
 
 #[test]
-#[should_panic(expected = "the round was repeated")] // Known issue: bug 12301.
 fn a_device_with_many_dead_keys_is_spared_its_rounds_too() {
     let cost = with_dead_keys(9000).after_restart();
     assert!(cost.bytes < 4000, "the round was repeated: {cost:?}");
+}
+
+#[test]
+#[should_panic(expected = "the round was repeated")] // Known issue: bug 12301.
+fn nor_does_an_everyday_fact_bring_the_round_back() {
+    let [without, with] = [0, 600].map(|retired| {
+        let scene = Scene::of(600, retired);
+        give(scene.old.device(), &scene.net.filler(1));
+        scene.meet()
+    });
+    assert!(with.bytes <= without.bytes * 11 / 10, "the round was repeated: {with:?}, {without:?}");
 }

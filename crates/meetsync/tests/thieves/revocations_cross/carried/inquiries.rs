@@ -109,7 +109,6 @@ fn one_beside_dead_keys_that_enroll_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "it stayed behind")] // Known issue: bug 146.
 fn one_behind_more_dead_keys_than_are_asked_about() {
     assert_one_crosses_after_dead_keys_of_team(3);
 }

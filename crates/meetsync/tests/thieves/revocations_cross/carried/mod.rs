@@ -2,6 +2,7 @@
 
 mod attacks;
 mod bounds;
+mod cross_check;
 mod declined;
 mod inquiries;
 mod large_subtrees;

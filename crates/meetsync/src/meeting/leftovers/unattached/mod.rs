@@ -10,12 +10,17 @@
 //! after a flood, so the first round waits until the listing is done or holds up nothing else.
 //!
 //! A new device answers long before all has been asked about. So it has an **early** round with the key that briefs it.
+//!
+//! A round is bounded. The prepaid revocations that it leaves out are found afterwards, by `checking`.
+
+mod checking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use itertools::Itertools;
 
+use super::cross_check::CheckMessage;
 use super::unattached_inquiry::{self, Inquiry};
 use super::unattached_pages::{self, Lot, Reserve, pack, tag, unpack};
 use crate::fact::{Fact, Key, file};
@@ -32,6 +37,7 @@ use crate::meeting::parameters::{KeysDigest, Parameters};
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::platform::work;
 use crate::store::Position;
+use checking::Checking;
 
 /// One round when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
@@ -90,6 +96,9 @@ pub struct UnattachedSwap {
     /// The leader has heard something since it last considered a further round.
     has_news: bool,
     round: Option<Round>,
+    check: Checking,
+    /// This side's inputs of a round that has brought nothing, until the cross-check has ended.
+    in_vain: Option<RoundInputs>,
     /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
     offer: Arc<UnattachedOffer>,
     unserved: Vec<(ShortId, Page)>,
@@ -128,12 +137,45 @@ struct Round {
     reserve: Reserve,
     inquiry: Option<Inquiry>,
     inquiries_answered: usize,
+    fetching: Fetching,
+    is_done: bool,
+    is_peer_done: bool,
+}
+
+#[derive(Default)]
+struct Fetching {
     wanted: VecDeque<ShortId>,
     /// The keys of the last `Want`, and how many more revocations may come for them.
     awaited: BTreeSet<ShortId>,
     left: usize,
-    is_done: bool,
-    is_peer_done: bool,
+}
+
+impl Fetching {
+    fn len(&self) -> usize {
+        self.wanted.len() + self.awaited.len()
+    }
+
+    fn next_want(&mut self) -> Option<UnattachedMessage> {
+        let keys = self.wanted.drain(..self.wanted.len().min(UNATTACHED_AT_ONCE)).collect_vec();
+        (self.awaited, self.left) = (keys.iter().copied().collect(), 2 * keys.len());
+        (!keys.is_empty()).then_some(UnattachedMessage::Want(List(keys)))
+    }
+
+    fn decode(&mut self, facts: &[u8], is_last: bool) -> Option<Vec<Fact>> {
+        let is_awaited = |fact: &Fact| {
+            let start = fact.as_revocation().and_then(|revocation| revocation.key.0.first_chunk());
+            start.is_some_and(|start| self.awaited.contains(start))
+        };
+        let decode = |entry: std::result::Result<_, _>| {
+            entry.ok().and_then(|bytes| Fact::decode(bytes).ok()).filter(is_awaited)
+        };
+        let facts: Vec<Fact> = file::entries(facts).map(decode).collect::<Option<_>>()?;
+        self.left = self.left.checked_sub(facts.len().max(1))?;
+        if is_last {
+            (self.awaited, self.left) = Default::default();
+        }
+        Some(facts)
+    }
 }
 
 /// How far the rest of the exchange has come.
@@ -180,6 +222,8 @@ impl UnattachedSwap {
             put_off: None,
             has_news: false,
             round: None,
+            check: Checking::default(),
+            in_vain: None,
             offer: Arc::default(),
             unserved: Vec::new(),
             names_subkeys: false,
@@ -218,6 +262,11 @@ impl UnattachedSwap {
     /// Whether nothing more is to be swapped, unless another round begins.
     pub fn is_done(&self) -> bool {
         self.round.is_none() && (self.is_needless || self.rounds > 0)
+    }
+
+    /// Whether either side has yet to end its cross-check.
+    pub fn is_checking(&self) -> bool {
+        !self.check.is_done()
     }
 
     /// Whether the peer is known to have held no revocation at link-up that this side lacks. `Same` after a round does
@@ -301,7 +350,7 @@ impl UnattachedSwap {
     pub fn memory_bytes(&self) -> usize {
         let in_round = self.round.as_ref().map_or(0, |round| {
             let in_lots: usize = round.lots.iter().map(|lot| lot.names.len() + lot.unheard.len()).sum();
-            in_lots + round.wanted.len() + round.awaited.len()
+            in_lots + round.fetching.len()
         });
         let keys = self.named.len() + self.asked.len() + self.served.len() + in_round;
         let inquiry =
@@ -309,7 +358,8 @@ impl UnattachedSwap {
         let more = self.more.as_ref().map_or(0, |more| size_of_val(&more.strangers.0[..]));
         let put_off = self.put_off.clone().map_or(0, |names| Message::Unattached(names).memory_bytes());
         let groups = 2 * size_of::<(Key, usize)>() * self.unpaid_below.len();
-        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + groups + inquiry + more + put_off
+        let lists = size_of_val(&self.unserved[..]) + groups + self.check.memory_bytes();
+        2 * size_of::<ShortId>() * keys + lists + inquiry + more + put_off
     }
 
     /// Adds what is due to `outgoing`. Call it after the other messages have been made. It `is_quiet` if no earlier ones
@@ -380,13 +430,29 @@ impl UnattachedSwap {
                     .any(|said| matches!(said, Message::Keeps(_) | Message::Everything { .. })) => {}
             (Side::Dialer, _) if !outgoing.is_empty() => {
                 let now = self.fingerprint(host)?;
-                if self.followers.replace(now) != Some(now) {
+                let before = self.followers.replace(now);
+                if before != Some(now) {
                     outgoing.insert(0, Message::Unattached(UnattachedMessage::Fingerprint(now)));
+                }
+                if before.is_none() {
+                    outgoing.insert(0, Message::Unattached(UnattachedMessage::Check(CheckMessage::Able)));
                 }
             }
             _ => {}
         }
+        outgoing.extend(self.check_on(host, is_quiet && outgoing.is_empty())?.map(Message::Unattached));
+        self.remember_if_in_vain(host);
         Ok(())
+    }
+
+    fn remember_if_in_vain(&mut self, host: &Host) {
+        if let (Some(inputs), Some(peer)) = (self.in_vain.take_if(|_| self.check.is_done()), &self.peer)
+            && self.asked.is_empty()
+            && self.served.is_empty()
+            && !self.check.has_skipped
+        {
+            host.ledger.remember_vain_round(inputs, peer, &self.salt);
+        }
     }
 
     fn call_for_early_round(&mut self, host: &Host, is_quiet: bool) -> Result<Vec<UnattachedMessage>> {
@@ -462,6 +528,11 @@ impl UnattachedSwap {
                 Vec::new()
             }
             (UnattachedMessage::Inquire(List(hints)), _) => vec![self.answer(&hints)?],
+            (UnattachedMessage::Check(message), _) => self.hear_check(host, message)?,
+            (UnattachedMessage::Found { keys, .. }, _) if self.check.is_waiting => {
+                self.on_found_by_check(host, &keys.0)?;
+                Vec::new()
+            }
             (UnattachedMessage::Found { keys, pages }, _) => vec![self.on_found(host, &keys.0, &pages.0)?],
             (UnattachedMessage::WantPages(List(tags)), _) => self.serve_pages(&tags)?,
             (UnattachedMessage::Page { signers, keys }, _) => {
@@ -477,12 +548,8 @@ impl UnattachedSwap {
             _ => return Err(Failure::OUT_OF_TURN),
         };
         let ended = self.round.take_if(|round| round.is_done && round.is_peer_done);
-        if let (Some(Round { inputs: Some(inputs), .. }), Some(peer)) = (&ended, &self.peer)
-            && self.asked.is_empty()
-            && self.served.is_empty()
-        {
-            host.ledger.remember_vain_round(*inputs, peer, &self.salt);
-        }
+        self.in_vain = self.in_vain.or(ended.as_ref().and_then(|round| round.inputs));
+        self.remember_if_in_vain(host);
         if ended.is_some() && self.early == Early::Announced {
             // A name that found no room may find some once its signer has crossed.
             (self.early, self.rounds, self.named) = (Early::Over, 0, BTreeSet::new());
@@ -508,9 +575,10 @@ impl UnattachedSwap {
             if is_plain && is_agreed { Some(host.ledger.round_inputs(&host.view()?)?) } else { None };
         (self.rounds, self.round) = (self.rounds + 1, Some(Round { inputs, ..Round::default() }));
         self.offer = host.offered_unattached()?;
+        let is_checked = self.check.is_peer_able && self.early != Early::Announced;
         if self.names_subkeys {
-            // Release 0.2.0 asks for all that are named.
-            let room = if self.may_page_subkeys { MAX_UNATTACHED_PAGES } else { 0 };
+            // Release 0.2.0 asks for all that are named. A cross-check finds them in fewer bytes than pages do.
+            let room = if self.may_page_subkeys && !is_checked { MAX_UNATTACHED_PAGES } else { 0 };
             self.subkeys = host.ledger.revoked_subkeys(
                 room.saturating_sub(self.offer.chosen.len()),
                 &self.salt,
@@ -529,7 +597,8 @@ impl UnattachedSwap {
         let chosen = self.offer.chosen.iter().chain(&self.subkeys.pages).map(tag).collect();
         let names = UnattachedMessage::Names { signers, keys, chosen, further: further.collect() };
         let more = unattached_inquiry::announce(host, &self.salt, &self.offer, is_agreed)?;
-        Ok(more.map(UnattachedMessage::More).into_iter().chain([names]).collect())
+        let sizes = if is_checked { self.offer_check(host, more.is_some())? } else { None };
+        Ok(sizes.into_iter().chain(more.map(UnattachedMessage::More)).chain([names]).collect())
     }
 
     fn on_names(
@@ -613,7 +682,11 @@ impl UnattachedSwap {
 
     /// Each unattached revocation is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<UnattachedMessage>> {
-        let is_offered = |key| self.offer.keys.binary_search(key).is_ok() || self.subkeys.keys.contains(key);
+        let is_offered = |key| {
+            self.offer.keys.binary_search(key).is_ok()
+                || self.subkeys.keys.contains(key)
+                || self.check.holder.as_ref().is_some_and(|holder| holder.has(key))
+        };
         if keys.is_empty()
             || keys.len() > UNATTACHED_AT_ONCE
             || !keys.iter().all(|key| is_offered(key) && self.served.insert(*key))
@@ -642,24 +715,23 @@ impl UnattachedSwap {
 
     fn take(&mut self, host: &Host, facts: &[u8], is_last: bool) -> Result<Vec<UnattachedMessage>> {
         const UNASKED: Failure = Failure::Protocol("it sends orphans that were not asked for");
-        let round = self.round.as_mut().filter(|round| !round.awaited.is_empty()).ok_or(UNASKED)?;
-        let is_awaited = |fact: &Fact| {
-            let start = fact.as_revocation().and_then(|revocation| revocation.key.0.first_chunk());
-            start.is_some_and(|start| round.awaited.contains(start))
+        let fetching = match &mut self.round {
+            Some(round) if !self.check.is_waiting => &mut round.fetching,
+            _ => &mut self.check.fetching,
         };
-        let decode = |entry: std::result::Result<_, _>| {
-            entry.ok().and_then(|bytes| Fact::decode(bytes).ok()).filter(is_awaited)
-        };
-        let facts: Vec<Fact> = file::entries(facts).map(decode).collect::<Option<_>>().ok_or(UNASKED)?;
-        round.left = round.left.checked_sub(facts.len().max(1)).ok_or(UNASKED)?;
+        let facts = fetching.decode(facts, is_last).ok_or(UNASKED)?;
         let taken = self.store(host, &facts)?;
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
         self.lacked_signers |= taken.left_strangers && !self.knows_signers;
+        if self.check.is_waiting {
+            self.check.is_waiting = !is_last;
+            return Ok(Vec::new());
+        }
         // A request's worth goes to the write-ahead log, also if the first names were fewer.
         let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= UNATTACHED_AT_ONCE;
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
-            round.wanted.clear();
+            round.fetching.wanted.clear();
             round.lots.clear();
             (round.reserve, round.inquiry) = Default::default();
         }
@@ -668,7 +740,13 @@ impl UnattachedSwap {
 
     fn store(&mut self, host: &Host, facts: &[Fact]) -> Result<UnattachedTaken> {
         let is_as_expected = self.expected.is_some() && self.expected == Some(self.fingerprint(host)?);
-        let taken = host.ledger.take_unattached(facts, &host.pause())?;
+        let taken = if self.check.is_of_withheld() {
+            let taken = host.ledger.take_revocations_of_cut_off(facts, &host.pause())?;
+            self.check.has_skipped |= taken.is_disk_full;
+            UnattachedTaken { is_disk_full: false, ..taken }
+        } else {
+            host.ledger.take_unattached(facts, &host.pause())?
+        };
         self.expected = is_as_expected.then(|| self.fingerprint(host)).transpose()?;
         Ok(taken)
     }
@@ -676,8 +754,10 @@ impl UnattachedSwap {
     /// Asks for the next unattached revocations, or else for the next pages, or else about its dead keys.
     fn ask_on(&mut self, host: &Host) -> Result<UnattachedMessage> {
         let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
-        round.awaited.clear();
-        while round.wanted.is_empty() {
+        loop {
+            if let Some(want) = round.fetching.next_want() {
+                return Ok(want);
+            }
             let Some(mut lot) = round.lots.pop_front().or_else(|| round.reserve.next_lot()) else {
                 if let Some(inquiry) = &mut round.inquiry
                     && let Some(hints) = inquiry.next(host, !round.reserve.is_empty())?
@@ -685,7 +765,12 @@ impl UnattachedSwap {
                     self.useful_bytes += size_of_val(&hints[..]) as u64;
                     return Ok(UnattachedMessage::Inquire(List(hints)));
                 }
-                let is_exhaustive = |it: &Inquiry| it.leaves_nothing_to_draws(self.is_peer_partial);
+                if let Some(inquiry) = round.inquiry.as_mut().filter(|_| self.check.is_due()) {
+                    self.check.has_unheard |= inquiry.has_unheard(!round.reserve.is_empty());
+                    self.check.inquired.extend(inquiry.covered.drain(..));
+                }
+                let is_exhaustive =
+                    |it: &Inquiry| it.leaves_nothing_to_draws(self.is_peer_partial, self.check.is_due());
                 // Otherwise a round with another salt could bring more.
                 if !(round.reserve.is_empty() && round.inquiry.as_ref().is_none_or(is_exhaustive)) {
                     round.inputs = None;
@@ -713,16 +798,13 @@ impl UnattachedSwap {
                     if unattached_revocation.is_paid || (self.unpaid < most && !(is_spent && self.rounds > 1))
                     {
                         taken.into_iter().for_each(|taken| *taken += 1);
-                        round.wanted.push_back(unattached_revocation.key);
+                        round.fetching.wanted.push_back(unattached_revocation.key);
                         round.reserve.note_paid(usize::from(unattached_revocation.is_paid));
                         self.unpaid += usize::from(!unattached_revocation.is_paid);
                     }
                 }
-                self.asked.extend(&round.wanted);
+                self.asked.extend(&round.fetching.wanted);
             }
         }
-        let keys = round.wanted.drain(..round.wanted.len().min(UNATTACHED_AT_ONCE)).collect_vec();
-        (round.awaited, round.left) = (keys.iter().copied().collect(), 2 * keys.len());
-        Ok(UnattachedMessage::Want(List(keys)))
     }
 }
