@@ -1,6 +1,6 @@
 # Bug 8903: a partial phone that is dialed can spend its whole timeout on questions
 
-Status: open (stall). If a partial phone's scopes have had very many admins and devices, a meeting in which a whole device dials the phone is expensive. Even with no news it can take half a megabyte and over a second of the phone's processor, and it is cut if that outlasts `idle_timeout`. Let the phone dial instead, or raise that timeout.
+Status: fixed.
 
 **Found by** the history checker with `--partial --old-program`, in [an independent check](../checks/check-of-the-faster-meeting.md). No answer is wrong, and the speed work did not breed it.
 
@@ -14,7 +14,7 @@ Copies of the phone's and a depot's folders then met alone, with a timeout of 30
 | `200166c0`, before the speed work | 480,658 | 53,300 | 2.2 | finished |
 | `51e724ce` | 480,594 | 53,984 | 1.4 | finished |
 
-**Likely cause,** by reading. A partial leader asks about each kept span by itself, since it cannot tell what the follower has between them (`reconcile/leader/pieces.rs`). Only facts renew the timeout, and agreed spans do not.
+**Cause.** A partial leader asked about each kept span by itself, since it cannot tell what the follower has between them (`reconcile/leader/pieces.rs`). Only facts renew the timeout, and agreed spans do not.
 The spans were not counted, and that it helps if the phone dials was not tried on these folders. [Bug 7102](bug-7102-an-earlier-depot-resends-the-network.md) has related costs.
 
 **Measured since,** in a test of the library on a busy machine. A root had enrolled so many devices in the phone's team, and as many in another. One new fact crossed:
@@ -27,6 +27,8 @@ The spans were not counted, and that it helps if the phone dials was not tried o
 
 That bears out the cause. The cost follows the live keys that were enrolled from above the kept scopes.
 
-**A design, which is not in the product.** An optional message compares up to 32 groups of kept spans by one fingerprint each, as `Everything` compares all of them. Only the groups that differ are divided or asked about. By arithmetic the last row would take about 5 KB. [The patch](bug-8903-compare-groups-of-spans.patch) has never been compiled. A second reader asked that it keep every guard of `Everything`, and that a group which matched before the members were settled cover no span that appears later.
+**Fix.** [The leader compares groups of kept spans](../decisions/groups-of-spans.md) by one fingerprint each, and asks only about those that differ. The last two rows now take 7 KB and 8 KB if the phone is dialed, and 6 KB and 8 KB if it dials. With a peer of release 0.3.0 it is as before.
 
-The marked test is `a_phone_that_is_dialed_gets_a_new_fact_in_few_bytes_too`.
+**Tests.** `a_phone_that_is_dialed_gets_a_new_fact_in_few_bytes_too` was marked. The two last tests in `large_teams.rs` are new, and the simulator shrinks the groups.
+
+**Cost.** A round trip for each level of groups, if more than 32 spans are kept. No answer is refused that was not before.

@@ -140,6 +140,8 @@ pub struct Caps {
     pub unlisted_subtrees: usize,
     /// How many peers a partial device tells apart that have left heads uncompared. With more, the closest two count as one.
     pub uncompared_peers: usize,
+    /// If two devices both keep more spans than this, they compare them in so many groups before they ask about any.
+    pub compared_groups: usize,
     /// How many heads are compared by one fingerprint, and listed in one message.
     pub heads_per_page: usize,
     /// How many teams an agreement names whose heads have not arrived. With more, the pages with the most do not count.
@@ -296,6 +298,7 @@ impl Default for Caps {
             listed_heads: 32_768,
             unlisted_subtrees: 32,
             uncompared_peers: 8,
+            compared_groups: 32,
             heads_per_page: 128,
             lacking_heads: 256,
             last_turn_within_share: 14,

@@ -115,6 +115,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             listed_heads in 4..=32,
             unlisted_subtrees in 1..=4,
             uncompared_peers in 1..=2,
+            compared_groups in 2..=4,
             heads_per_page in 1..=4,
             lacking_heads in 1..=4,
             named_rosters in 1..=16,

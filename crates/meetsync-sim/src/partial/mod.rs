@@ -83,6 +83,9 @@ impl Fleet {
         if seed % 2 == 1 {
             caps.heads_per_page = 1 + seed as usize / 2 % 3;
         }
+        if seed % 4 >= 2 {
+            caps.compared_groups = 2 + seed as usize / 4 % 3;
+        }
         head_bounds.shrink(&mut caps, seed);
         let generator = Generator::new(rng.fork(), Registry::default());
         let mut phones = Vec::new();

@@ -10,6 +10,7 @@ use super::limits::{
     MAX_MESSAGE_BYTES, MAX_NAMED_SUBTREES,
 };
 use super::message::Message;
+use super::reconcile::groups::GroupsMessage;
 use super::transfer::below_conflicts::BelowMessage;
 use super::transfer::called_revoked;
 use super::transfer::held_heads::{self, HeldMessage};
@@ -64,6 +65,10 @@ pub fn check(message: &Message) -> Result<()> {
         Message::Parts { cuts, parts, .. } => (
             cuts.0.len() <= MAX_CUTS && parts.0.len() == cuts.0.len() + 1,
             "its parts do not make up the span",
+        ),
+        Message::Groups(GroupsMessage::Compare { cuts, fingerprints, .. }) => (
+            cuts.0.len() <= MAX_CUTS && fingerprints.0.len() == cuts.0.len() + 1,
+            "its groups do not make up the span",
         ),
         Message::Latest(packed) => {
             (packed.len() <= MAX_EAGER_REVOCATIONS * EAGER_BYTES_EACH, "it pushes too much unasked")

@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use super::concurrent_changes::ConcurrentChanges;
 use super::difference::{self, Difference};
+use super::groups::Groups;
 use super::task::Task;
 use super::{Action, ExchangeContext};
 use crate::fair_queue::Schedulable;
@@ -42,6 +43,8 @@ pub enum SpanState {
     /// The difference is known, and waits for its turn on the link.
     Found(Difference, DigestCheck),
     Moving(Moving),
+    /// It has many kept spans, and the follower has been asked which groups of those are the same.
+    Compared(Groups),
 }
 
 pub struct DigestCheck {
@@ -115,6 +118,7 @@ impl OpenSpan {
         let state = match &self.state {
             SpanState::Asked | SpanState::Deferred => 0,
             SpanState::NeedsCells(_) => Sketch::MAX_CELLS * Sketch::CELL_BYTES + self.hinted.memory_bytes(),
+            SpanState::Compared(groups) => groups.memory_bytes(),
             SpanState::Found(difference, _) => difference.memory_bytes(),
             SpanState::Moving(moving) => moving.awaited.capacity() * size_of::<ShortId>(),
         };
@@ -124,7 +128,7 @@ impl OpenSpan {
     }
 
     pub fn is_unanswered(&self) -> bool {
-        matches!(self.state, SpanState::Asked | SpanState::NeedsCells(_))
+        matches!(self.state, SpanState::Asked | SpanState::NeedsCells(_) | SpanState::Compared(_))
     }
 
     pub fn on_contents(&mut self, context: &ExchangeContext, mut contents: Contents) -> Result<AfterAnswer> {

@@ -3,7 +3,9 @@
 use super::{Action, ExchangeContext};
 use crate::meeting::limits::LISTING_READS;
 use crate::meeting::message::Message;
+use crate::meeting::progress::span_bytes;
 use crate::meeting::{Result, Side};
+use crate::store::View;
 use crate::store::address::Span;
 use crate::store::sums::{Counts, Digest, Sum};
 
@@ -49,19 +51,48 @@ impl Summary {
         } else {
             parameters.keys_digest.of(&view).to_vec()
         };
-        let (mut digest, mut items) = (Digest::default(), 0);
-        for span in &spans {
-            digest.add(&view.sum(span, &Digest::default())?);
+        let summary = Self::with(context, &view, spans, &besides_items)?;
+        let mut items = 0;
+        for span in &summary.spans {
             items += view.sum(span, &Counts::default())?.count;
         }
+        Ok(Some(Self { items, rests_on_vain_round: vain_round.is_some(), ..summary }))
+    }
+
+    /// Of the items in these spans alone, and of the spans themselves. It does not count the items.
+    pub fn of_spans(context: &ExchangeContext, view: &View, spans: Vec<Span>) -> Result<Self> {
+        let besides_items = postcard::to_stdvec(&("group", &spans)).expect("any list of bytes can be packed");
+        Self::with(context, view, spans, &besides_items)
+    }
+
+    fn with(context: &ExchangeContext, view: &View, spans: Vec<Span>, besides_items: &[u8]) -> Result<Self> {
+        let parameters = context.parameters;
+        let mut digest = Digest::default();
+        for span in &spans {
+            digest.add(&view.sum(span, &Digest::default())?);
+        }
         let [leaders, followers] = [Side::Listener, Side::Dialer].map(|side| {
-            let covered = [&[side as u8][..], &besides_items].concat();
+            let covered = [&[side as u8][..], besides_items].concat();
             digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())
         });
         let (own, peers) =
             if parameters.side == Side::Listener { (leaders, followers) } else { (followers, leaders) };
-        let (vouches, rests_on_vain_round) = (context.vouches_for(&view), vain_round.is_some());
-        Ok(Some(Self { spans, items, own, peers, vouches, rests_on_vain_round }))
+        Ok(Self {
+            spans,
+            items: 0,
+            own,
+            peers,
+            vouches: context.vouches_for(view),
+            rests_on_vain_round: false,
+        })
+    }
+
+    pub fn fingerprint(&self) -> [u8; 16] {
+        self.own
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.spans.iter().map(span_bytes).sum()
     }
 
     pub fn message(&self) -> Message {

@@ -147,13 +147,11 @@ fn bytes_beside(count: usize, is_dialed: bool) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "bytes_beside")] // Known issue: bug 8903.
 fn a_phone_that_is_dialed_gets_a_new_fact_in_few_bytes_too() {
     assert!(bytes_beside(300, true) < 12_000);
 }
 
 #[test]
-#[should_panic(expected = "bytes_beside")] // Known issue: bug 6200.
 fn so_does_one_that_dials_if_other_teams_lie_between_its_own_members() {
     assert!(bytes_beside(300, false) < 12_000);
 }
@@ -161,4 +159,40 @@ fn so_does_one_that_dials_if_other_teams_lie_between_its_own_members() {
 #[test]
 fn control_both_do_beside_a_few() {
     assert!([true, false].into_iter().all(|is_dialed| bytes_beside(10, is_dialed) < 12_000));
+}
+
+#[test]
+fn five_times_as_many_members_cost_less_than_twice_the_bytes() {
+    for is_dialed in [true, false] {
+        let [few, many] = [300, 1600].map(|count| bytes_beside(count, is_dialed));
+        println!("dialed: {is_dialed}, {few} and {many} bytes");
+        assert!(many < 2 * few);
+    }
+}
+
+/// Most groups are the same. Each side has subkeys and revocations in the others, and members that add spans meanwhile.
+#[test]
+fn groups_of_kept_spans_hide_no_difference_on_either_side() {
+    both_ways(|order| {
+        let net = Network::new();
+        let [own, others] = [TEAM, "r1/t1"].map(|team| tablets(&net, &net.root, team, 300));
+        let subkeys = Vec::from_iter(own.iter().map(|it| net.enroll(it, Role::Subkey)));
+        let depot = net.device(&net.root, &[&own, &others, &subkeys].map(|it| enrollments(it)).concat());
+        let phone = caught_up(&net, &own[0], &[TEAM], &depot);
+        let mut news = Vec::new();
+        for (side, device) in [&phone, &depot].into_iter().enumerate() {
+            let joined = tablets(&net, &net.root, TEAM, 3);
+            let sponsors = own.iter().skip(side).step_by(70).chain(&joined);
+            let mut facts = enrollments(&joined);
+            facts.extend(sponsors.map(|it| net.enroll(it, Role::Subkey).enrollment()));
+            facts.push(net.revoke(&own[9 + side], &subkeys[9 + side]));
+            give(device, &facts);
+            news.extend(facts);
+        }
+        net.clock.advance(settings().stale_after);
+        reconcile(order([&phone, &depot]));
+        assert_eq!([&phone, &depot].map(|device| count_held(device, &news)), [news.len(); 2]);
+        let trusted = subkeys.iter().filter(|it| phone.is_trusted(&it.key()).unwrap()).count();
+        assert_eq!(trusted, subkeys.len() - 2);
+    });
 }

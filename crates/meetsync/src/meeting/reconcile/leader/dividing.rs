@@ -4,13 +4,13 @@ use itertools::Itertools;
 
 use super::{Leader, cut_off_around};
 use crate::fair_queue::Schedulable;
+use crate::meeting::Result;
 use crate::meeting::codec::Bound;
 use crate::meeting::limits::MAX_AGREED_UNASKED;
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, ExchangeContext};
-use crate::meeting::{Failure, Result};
 use crate::store::View;
 use crate::store::address::{self, Tier};
 use crate::store::sums::Counts;
@@ -33,13 +33,7 @@ impl Leader {
     ) -> Result<()> {
         let mut task = self.asked(id)?.task.clone();
         self.open.remove(&id);
-        let mut cuts: Vec<Vec<u8>> = Vec::new();
-        for bound in bounds {
-            cuts.push(bound.resolve(cuts.last().unwrap_or(&task.span.start))?);
-        }
-        if cuts.last().is_some_and(|last| *last >= task.span.end) {
-            return Err(Failure::Protocol("its parts do not make up the span"));
-        }
+        let cuts = reconcile::resolve_cuts(&task.span, bounds)?;
         if task.level == 0 {
             self.peer.items = theirs.iter().map(Estimator::count).fold(self.peer.items, u64::saturating_add);
         }
