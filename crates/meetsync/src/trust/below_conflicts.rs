@@ -16,7 +16,7 @@ use crate::store::{Item, Position, Result, RosterHead, Subtree, address, in_fair
 /// The list has no more rosters than this.
 pub(crate) const MAX_BELOW_CONFLICTS: usize = 256;
 /// Besides the roster in force, it has two rivals of each of so many versions below a team's highest.
-const RIVAL_VERSIONS: usize = 8;
+pub(crate) const RIVAL_VERSIONS: usize = 8;
 
 pub(crate) struct BelowConflict {
     pub team: Scope,
@@ -63,6 +63,15 @@ impl Trust<'_> {
             Some(list) => Ok(list),
             None => self.below_conflicts_of(&self.all_heads(pause)?, pause),
         }
+    }
+
+    /// The first teams whose highest version is in conflict, in an order that is fair down the tree, each with that version.
+    pub(crate) fn teams_in_conflict(&self, most: usize, pause: &dyn Fn()) -> Result<Vec<(Scope, u64)>> {
+        if !self.may_have_conflicts()? {
+            return Ok(Vec::new());
+        }
+        let heads = self.all_heads(pause)?;
+        Ok(tops_in_conflict(&heads).take(most).map(|head| (head.team.clone(), head.version)).collect())
     }
 
     /// Whether the highest version of `team` is in conflict. It is asked for each of a peer's rosters, so it says no

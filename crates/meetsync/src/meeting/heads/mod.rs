@@ -397,6 +397,11 @@ impl Heads {
         is_serving || is_index_due || self.fetching.as_ref().is_some_and(Fetching::is_waiting)
     }
 
+    /// Whether they have been compared, and none is on its way.
+    pub fn have_paused(&self) -> bool {
+        (self.fetching.is_some() || matches!(self.lean, Lean::Same(_))) && !self.are_moving()
+    }
+
     /// Whether history should leave most of the link to the heads.
     pub fn have_priority(&self, moved_bytes: u64) -> bool {
         self.are_moving() && self.are_within_share(moved_bytes)

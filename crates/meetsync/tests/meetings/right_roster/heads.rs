@@ -192,10 +192,18 @@ fn a_conflict_at_the_top_is_refused_whoever_holds_which_list() {
     let at_device = [scene.roster(admin(2), 2, TOP + 1, 4), scene.roster(coordinator(3), 3, TOP + 1, 4)];
     both_ways(|order| {
         let (behind, ahead) = (scene.behind(&at_device), scene.ahead(&at_witness));
-        scene.meet(order, &behind, &ahead);
-        let refused = scene.refused(&behind, &[&at_witness[..], &at_device].concat());
+        // The first moment at which all the heads have come. The rosters below those conflicts come next.
+        let (all, by_heads) = ([&at_witness[..], &at_device].concat(), std::cell::OnceCell::new());
+        let has_heads = || {
+            let answers = |team| behind.roster(scene.scope(team)).is_ok();
+            let has_all = count_held(&behind, &at_witness) == at_witness.len() && (4..TEAMS).all(answers);
+            has_all.then(|| by_heads.get_or_init(|| scene.refused(&behind, &all))).is_some()
+        };
+        let (devices, cut) = (order([&behind, &ahead]), Duration::from_secs_f64(SECONDS));
+        Meeting::over_radio(devices, Speed::STANDARD, cut, &scene.net.clock, has_heads);
+        let refused = by_heads.get().unwrap();
         assert!(!refused.is_empty() && refused.iter().all(|team| *team < 4), "{refused:?}");
-        assert_eq!(count_held(&behind, &at_witness), at_witness.len());
+        assert!(scene.refused(&behind, &all).iter().all(|team| *team < 4));
     });
 }
 
@@ -626,13 +634,14 @@ fn a_phone_gets_a_removal_from_above_its_teams_while_members_are_still_crossing(
 }
 
 #[test]
-#[should_panic(expected = "it waits for the backlog")] // Known issue: bug 11906.
 fn a_team_whose_highest_version_is_in_conflict_is_answered_after_two_short_meetings() {
     let scene = Scene::new();
     let conflicts =
         (0..8).flat_map(|team| [1, 2].map(|size| scene.roster(&scene.teams[team][0], team, TOP + 1, size)));
     let conflicts = Vec::from_iter(conflicts);
-    let (behind, ahead) = (scene.behind(&[]), scene.ahead(&conflicts));
-    (0..2).for_each(|_| scene.meet(|pair| pair, &behind, &ahead));
-    assert_eq!(scene.refused(&behind, &conflicts), NONE, "it waits for the backlog");
+    both_ways(|order| {
+        let (behind, ahead) = (scene.behind(&[]), scene.ahead(&conflicts));
+        (0..2).for_each(|_| scene.meet(order, &behind, &ahead));
+        assert_eq!(scene.refused(&behind, &conflicts), NONE, "it waits for the backlog");
+    });
 }
