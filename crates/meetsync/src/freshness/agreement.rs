@@ -11,7 +11,7 @@ use crate::Caps;
 use crate::fact::{Key, Scope};
 use crate::fair_queue::cap_spans;
 use crate::store::address::{self, Span, Spans, Tier};
-use crate::store::{Generation, Position, Subtree};
+use crate::store::{Generation, Position, RosterHead, Subtree};
 
 /// The spans on which one meeting has agreed so far with a witness.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +72,17 @@ pub(crate) struct HeadsHad {
 }
 
 impl Agreement {
+    /// Where it has the witness's rosters, or the heads of most teams.
+    pub(crate) fn reach_in_rosters(&self) -> impl Iterator<Item = Span> {
+        self.spans.overlapping(Tier::Rest.span()).chain(self.heads.spans.iter()).cloned()
+    }
+
+    /// Whether it has the witness's rosters or head by that chain and for that team.
+    pub(crate) fn reaches(&self, head: &RosterHead) -> bool {
+        let at = head.address();
+        self.spans.contains(&at) || (self.heads.spans.contains(&at) && self.heads.may_cover(&head.team))
+    }
+
     /// Whether it lacks the members, and the rosters or heads, of `most` subtrees at most. Those may be a thief's.
     pub(super) fn leaves_out_few_teams(&self, most: usize) -> bool {
         let are_few = |gaps: Vec<Span>, teams: usize| {

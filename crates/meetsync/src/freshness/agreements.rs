@@ -73,19 +73,23 @@ impl Agreements {
         self.last.filter(|(then, _)| *then == generation).map(|(_, at)| now.saturating_sub(at))
     }
 
-    /// Whether one of them is about nearly all teams, and has half of its period left. It decides only whether a meeting
-    /// compares heads, and no answer.
-    pub fn reach_all_teams(&self, trust: &Trust, now: Duration) -> store::Result<bool> {
+    /// Those that have half of their period left. They decide only how a meeting compares heads, and no answer.
+    pub fn recent(&self, trust: &Trust, now: Duration) -> store::Result<Vec<&Agreement>> {
+        let mut recent = Vec::new();
         for it in self.kept.iter().take_while(|it| now.saturating_sub(it.as_of) < self.period / 2) {
             if it.generation == trust.view().generation()
                 && !self.ended.contains(&it.meeting)
-                && it.leaves_out_few_teams(self.caps.unsettled_named)
                 && trust.is_witness(&it.witness)?
             {
-                return Ok(true);
+                recent.push(&**it);
             }
         }
-        Ok(false)
+        Ok(recent)
+    }
+
+    /// Whether one of those is about nearly all teams.
+    pub fn reach_all_teams(&self, trust: &Trust, now: Duration) -> store::Result<bool> {
+        Ok(self.recent(trust, now)?.iter().any(|it| it.leaves_out_few_teams(self.caps.unsettled_named)))
     }
 
     /// Counts a meeting that calls for heads first, and returns whether it is to have them. Meetings that are too short for

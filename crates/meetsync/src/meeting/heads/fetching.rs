@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use super::offering::Offering;
+use super::order::unanswered_first;
 use super::paging::TEAM_DEPTH;
 use super::remainder::{Remainder, Signer, Signers, heads_of};
 use super::wire::{
@@ -108,6 +109,8 @@ impl Fetching {
         let is_unlisted = pages.iter().map(|span| unlisted_spans.gaps(span).next().is_none());
         let is_sample =
             Vec::from_iter(is_unlisted.zip(&is_late).map(|(is_unlisted, is_late)| is_unlisted && *is_late));
+        // Only a flood fills a page inside one team's subtree.
+        let is_narrow = |place: usize| address::subtree_around(&pages[place]).len() >= TEAM_DEPTH;
         let (mut asked, mut needless) = (Vec::new(), Vec::new());
         if pages.len() <= unasked_pages {
             asked.extend(0..pages.len() as u8);
@@ -120,18 +123,19 @@ impl Fetching {
             let count = pages.len().max(1) as u64;
             unasked.sort_by_key(|(turn, page)| {
                 let place = usize::from(*page);
-                // Only a flood fills a page inside one team's subtree.
-                let is_narrow = address::subtree_around(&pages[place]).len() >= TEAM_DEPTH;
                 (
                     is_sample[place],
                     is_late[place].then_some(*turn),
-                    is_narrow,
+                    is_narrow(place),
                     (first + u64::from(*page)) % count,
                 )
             });
         } else {
             unasked.sort();
         }
+        let unasked = unasked.into_iter().map(|(_, number)| number).collect();
+        let unasked =
+            unanswered_first(host, own, &pages, unasked, |place| is_late[place] || is_narrow(place))?;
         Ok(Self {
             caps,
             names: own.names,
@@ -140,7 +144,7 @@ impl Fetching {
             is_lean,
             without_room,
             pages,
-            unasked: unasked.into_iter().map(|(_, number)| number).collect(),
+            unasked,
             asked,
             needless,
             wanted: Vec::new(),

@@ -13,6 +13,7 @@ mod common;
 mod fetching;
 mod lean;
 mod offering;
+mod order;
 mod paging;
 mod remainder;
 mod wire;

@@ -12,7 +12,7 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::{Head, Outbox};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Tier};
-use crate::store::{Subtree, SubtreeSet, View};
+use crate::store::{RosterHead, Subtree, SubtreeSet, View};
 use crate::trust::{HeadList, ListedHead};
 
 const _: () = assert!(crate::trust::MAX_LISTED_HEADS <= MAX_PAGES * MAX_PAGE_HEADS);
@@ -78,10 +78,14 @@ impl Offering {
 
     /// What the peer's page for `span` would have, if its heads outside `unlisted` were the same as this side's.
     pub fn fingerprint(&self, span: &Span, unlisted: &[Subtree]) -> [u8; 16] {
+        let is_listed = |head: &&RosterHead| !unlisted.iter().any(|top| top.holds(&head.chain));
+        self.names.fingerprint(self.heads_in(span).filter(is_listed))
+    }
+
+    pub fn heads_in(&self, span: &Span) -> impl Iterator<Item = &RosterHead> {
         let [start, end] = [&span.start, &span.end]
             .map(|bound| self.heads.partition_point(|listed| listed.head.address() < *bound));
-        let heads = self.heads[start..end].iter().map(|listed| &*listed.head);
-        self.names.fingerprint(heads.filter(|head| !unlisted.iter().any(|top| top.holds(&head.chain))))
+        self.heads[start..end].iter().map(|listed| &*listed.head)
     }
 
     pub fn list(&mut self, page: u8) -> Result<HeadsMessage> {

@@ -2,6 +2,7 @@
 
 mod below_conflicts;
 mod edits;
+mod far_behind;
 mod first_meeting;
 mod handed_in;
 mod heads;
