@@ -1,11 +1,13 @@
 # Bug 11019: `recipients` refuses a kept team on a new or compacted phone
 
-Status: open (stall). If a roster lists a cut-off key, `recipients` refuses that team as `not_kept` on a device with `keep` that joined after the revocation, or was compacted since. Take the key off the roster, or ask a whole device.
+Status: fixed.
 
-**Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. Release 0.3.0 refuses on every phone. This is what the fix of [bug 11805](bug-11805-recipients-beside-a-cut-off-member.md) leaves. It showed in 2 of 2 runs.
+**Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. A roster listed a cut-off key. `recipients` refused that team as `not_kept` on a device with `keep` that had joined after the revocation, or was compacted since. This is what the fix of [bug 11805](bug-11805-recipients-beside-a-cut-off-member.md) left.
 
-**Cause.** Without the cut-off enrollment the key is `Standing::Unknown`, and `listed_may_act` handles only `CutOff`.
+**Cause.** Without the cut-off enrollment the key is `Standing::Unknown`, and `listed_may_act` handled only `CutOff`.
 
-**Not fixed.** No fix has been attempted yet.
+**Fix.** An unknown key is left out by the same rule, if the device has also finished a meeting on all that it keeps. That shows that no admin has enrolled the key as a member.
 
-**Test.** None yet.
+**Test.** `so_does_a_phone_that_has_joined_or_compacted_since` in `second_sponsors.rs`.
+
+**Cost.** It adds no refusal.

@@ -67,14 +67,21 @@ impl AnswerContext<'_> {
         self.denial(key, support)
     }
 
-    /// Whether `key`, which the roster of `team` lists, may act for it. A partial device cannot say whether a cut-off key
-    /// is a subkey somewhere else. But only a subkey of a listed member could act here, and it may keep all those.
+    /// Whether `key`, which the roster of `team` lists, may act for it. A partial device cannot say whether a cut-off or
+    /// unknown key is a subkey somewhere else. But only a subkey of a listed member could act here, and it may keep all those.
     pub fn listed_may_act(&self, key: &Key, team: &Scope) -> Result<bool, NoAnswer> {
-        if !self.holds_only_part() || self.is_only_briefed || self.trust.standing(key)? != Standing::CutOff {
+        let standing = self.trust.standing(key)?;
+        let is_undecided = self.holds_only_part() && matches!(standing, Standing::CutOff | Standing::Unknown);
+        if !is_undecided || self.is_only_briefed {
             return Ok(self.verdict(key, Some(team))?.value);
         }
         let roster = self.trust.apparent_roster(team)?;
-        let of_team = self.support_for_roster(team, roster.as_ref(), RestsOn::AgreedRosters)?;
+        let mut of_team = self.support_for_roster(team, roster.as_ref(), RestsOn::AgreedRosters)?;
+        if standing == Standing::Unknown {
+            // Any admin could have enrolled it as a member.
+            let of_members = self.support_for_all_kept()?;
+            of_team = of_team.and_then(|of_team| Ok(of_members?.max(of_team)));
+        }
         Ok(self.denial(key, self.with_no_subkey_of_members(key, roster.as_ref(), of_team)?)?.value)
     }
 

@@ -234,3 +234,30 @@ fn a_phone_lists_its_teams_members_without_one_who_is_cut_off_unless_that_is_a_m
         assert_eq!(phone.allowed_members(&admin.scope).unwrap().len(), count);
     }
 }
+
+/// It holds no enrollment of that member.
+#[test]
+fn so_does_a_phone_that_has_joined_or_compacted_since() {
+    for is_new in [true, false] {
+        let net = Network::new();
+        let [admin, owner, mate, ..] = &net.teams[0][..] else { unreachable!() };
+        let fallen = net.enroll(admin, Role::Admin);
+        let member = net.enroll(&fallen, Role::Device);
+        let roster = net.roster(admin, 1, &[owner, mate, &member].map(Member::clone));
+        let depot = device(&net, &net.root, &[fallen.enrollment(), member.enrollment(), roster]);
+        let keeping = Settings { keep: vec![scope("r0")], ..settings() };
+        let phone = Device::join(net.platform(), owner.identity(), keeping).unwrap();
+        if !is_new {
+            dock(&phone, &depot);
+        }
+        give(&depot, &[net.revoke(admin, &fallen)]);
+        dock(&phone, &depot);
+        phone.compact(&mut |_, _| {}).unwrap();
+        let again = net.enroll_again(mate, &member, Role::Subkey).enrollment();
+        for (news, count) in [(vec![], 2), (vec![again], 3)] {
+            give(&depot, &news);
+            dock(&phone, &depot);
+            assert_eq!(phone.allowed_members(&admin.scope).unwrap().len(), count);
+        }
+    }
+}
