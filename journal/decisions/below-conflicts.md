@@ -31,3 +31,5 @@ The counts are from a model of one team with 6 keepers and 14 phones, of 215,000
 ## Cost
 
 An idle meeting with a partial device has no byte more if the leader holds no two rosters of one version. Otherwise it has about 12 more, and 8 for each roster below a standing conflict, up to 256. It has no further round trip. A meeting in which such a roster crosses takes up to three more round trips at its end. No answer is refused that was not refused before.
+
+Since then, a keeper of the team also asks for the version just below a new head, for the conflicts that arise later. [Bug 11600](../bugs/bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) has the options and their numbers.

@@ -43,9 +43,9 @@ pub fn check(message: &Message) -> Result<()> {
         Message::Removals(RemovalsMessage::Names(names) | RemovalsMessage::Want(names)) => {
             (names.0.len() <= removals::NAMES, "it names too many removals")
         }
-        Message::Below(BelowMessage::Names(names) | BelowMessage::Want(names)) => {
-            (names.0.len() <= MAX_BELOW_CONFLICTS, "it names too many rosters below conflicts")
-        }
+        Message::Below(
+            BelowMessage::Names(names) | BelowMessage::Want(names) | BelowMessage::Before(names),
+        ) => (names.0.len() <= MAX_BELOW_CONFLICTS, "it names too many rosters below conflicts"),
         Message::Held(HeldMessage::Ask(asks)) => {
             (can_be(asks.0.iter().map(|(subtree, _)| subtree), held_heads::SUBTREES), SUBTREES)
         }

@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use itertools::Itertools;
 
 use super::signers::LiveSigners;
+use super::window::VersionWindow;
 use super::{AllHeads, Trust};
 use crate::fact::{Roster, Scope};
 use crate::store::{Item, Position, Result, RosterHead, Subtree, address, in_fair_order};
@@ -80,13 +81,35 @@ impl Trust<'_> {
         if self.view.contested_rosters(team)?.next_chain()?.is_none() {
             return Ok(false);
         }
+        Ok(self.highest_versions(team, 1)?.values().any(|lists| lists.len() > 1))
+    }
+
+    /// So many of the highest live versions of `team`. There are none where very many admins have signed.
+    fn highest_versions(&self, team: &Scope, count: usize) -> Result<VersionWindow> {
         let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
         while signers.advance()?.is_some() {
             if signers.passed > self.view.caps().short_search {
-                return Ok(false);
+                return Ok(VersionWindow::new());
             }
         }
-        Ok(self.window(self.view.rosters(team)?, u64::MAX, 1)?.values().any(|lists| lists.len() > 1))
+        self.window(self.view.rosters(team)?, u64::MAX, count)
+    }
+
+    /// Whether `roster` has its team's highest version and no rival, and the version just below that is not held.
+    pub(crate) fn has_skipped_a_version(&self, roster: &Roster) -> Result<bool> {
+        if roster.version <= 1 {
+            return Ok(false);
+        }
+        let highest = self.highest_versions(&roster.team, 2)?;
+        let is_in_force = |(top, lists): (&u64, &Vec<_>)| *top == roster.version && lists.len() == 1;
+        Ok(highest.last_key_value().is_some_and(is_in_force) && !highest.contains_key(&(roster.version - 1)))
+    }
+
+    /// The live roster of the version just below `roster`, or two rivals, if that is one of the team's highest few.
+    pub(crate) fn just_below(&self, roster: &Roster) -> Result<Vec<Item>> {
+        let highest = self.highest_versions(&roster.team, RIVAL_VERSIONS)?;
+        let lists = roster.version.checked_sub(1).and_then(|version| highest.get(&version));
+        lists.into_iter().flatten().take(2).map(|listing| self.item_at(listing.at)).collect()
     }
 
     /// Whether `roster` may be in force below a conflict, or be a rival above the version that is.

@@ -2,12 +2,16 @@
 //!
 //! Each side names those that it holds, and the other asks for those that it lacks. New heads, those rosters themselves and
 //! a revocation can each bring further ones into play, so a side names more after each. No answer rests on it.
+//!
+//! A conflict may also arise later, on a device that this one never meets. So a side that keeps a team, and whose new head
+//! there has skipped a version, asks for the version just below it. The peer holds that if it was a head before.
 //! `journal/decisions/below-conflicts.md` has the reasons.
 
 use std::sync::Arc;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Head, Inbox, ItemRef, Outbox, prefix};
@@ -18,8 +22,8 @@ use crate::meeting::limits::BYTES_PER_ITEM;
 use crate::meeting::message::Message;
 use crate::meeting::parameters::Parameters;
 use crate::meeting::{Failure, Host, Result, Side};
-use crate::store::{Item, Keep, Position, Topic, View};
-use crate::trust::{BelowConflict, BelowList};
+use crate::store::{Item, Keep, Position, Topic, View, in_fair_order};
+use crate::trust::{BelowConflict, BelowList, MAX_BELOW_CONFLICTS};
 
 pub const NUMBER: u8 = 85;
 /// A side sends no more lists of names in a meeting than this.
@@ -41,6 +45,8 @@ pub enum BelowMessage {
     Taken,
     /// The sender holds more of these rosters than it names.
     TooMany,
+    /// Asks once for the version just below each of these rosters. It is answered like `Want`.
+    Before(List<ShortId>),
 }
 
 pub struct BelowContext<'a> {
@@ -60,6 +66,10 @@ pub struct BelowConflicts {
     /// This side's rosters, and where the log ended when it listed them.
     own: Option<(Arc<BelowList>, Position)>,
     has_looked_after_heads: bool,
+    /// Where the log ended at the start, until this side has asked for what its new heads have skipped. One that has yet to
+    /// catch up asks for none, since all its heads are new.
+    new_from: Option<Position>,
+    has_heard_before: bool,
     looks_after_revocations: usize,
     /// How many lists each side has sent.
     lists_said: usize,
@@ -84,7 +94,8 @@ impl BelowConflicts {
     /// With what the leader says ahead of its first word about heads. Without conflicts it waits until those differ.
     pub fn new(host: &Host, parameters: &Parameters) -> Result<(Self, Vec<Message>)> {
         let is_needed = host.ledger.store().keep().is_some() || parameters.is_peer_partial;
-        let mut this = Self { is_needed, ..Self::default() };
+        let new_from = host.ledger.store().is_caught_up().then_some(host.view()?.end());
+        let mut this = Self { is_needed, new_from, ..Self::default() };
         if is_needed && parameters.side == Side::Listener && host.ledger.trust()?.may_have_conflicts()? {
             this.look(host, false)?;
             this.name();
@@ -115,11 +126,22 @@ impl BelowConflicts {
                 count_down(&mut self.awaited_wants)?;
                 self.owed_sents += usize::from(!wanted.is_empty());
                 let items = Vec::from_iter(wanted.iter().filter_map(|name| self.named.get_mut(name)?.take()));
-                // A partial peer has dropped any that came before the conflict did.
-                if parameters.is_peer_partial {
-                    outbox.forget_sent(&Vec::from_iter(items.iter().map(|item| ItemRef::Fact(item.at))));
+                serve(host, parameters, outbox, items)?;
+            }
+            BelowMessage::Before(List(heads)) => {
+                if heads.is_empty() || std::mem::replace(&mut self.has_heard_before, true) {
+                    return Err(Failure::OUT_OF_TURN);
                 }
-                push(&host.view()?, outbox, items)?;
+                self.owed_sents += 1;
+                let (trust, mut items) = (host.ledger.trust()?, Vec::new());
+                for name in heads {
+                    if let Some(item) = trust.view().items_named(&name)?.first()
+                        && let Some(roster) = trust.view().read(item.at)?.fact.as_roster()
+                    {
+                        items.extend(trust.just_below(roster)?);
+                    }
+                }
+                serve(host, parameters, outbox, items.into_iter().unique_by(|item| item.at).collect())?;
             }
             BelowMessage::Sent => {
                 count_down(&mut self.awaited_sents)?;
@@ -150,6 +172,9 @@ impl BelowConflicts {
         let is_whole = context.host.ledger.store().keep().is_none();
         if context.heads.have_come() || (is_whole && context.has_settled_members) {
             self.want(context.host, inbox)?;
+        }
+        if let Some(from) = self.new_from.take_if(|_| context.heads.have_come()) {
+            self.ask_for_skipped(context, inbox, from)?;
         }
         if self.owed_sents > 0 && outbox.queued_news() == 0 && !outbox.has_unsettled_heads() {
             self.awaited_takens += self.owed_sents;
@@ -245,6 +270,27 @@ impl BelowConflicts {
         Ok(())
     }
 
+    /// Looks at the rosters that have come `from` there on. The search brings the history of the teams that both keep.
+    fn ask_for_skipped(&mut self, context: &BelowContext, inbox: &mut Inbox, from: Position) -> Result<()> {
+        let (trust, mut heads) = (context.host.ledger.trust()?, Vec::new());
+        let (view, Some(peers_keep)) = (trust.view(), context.peers_keep) else { return Ok(()) };
+        for at in view.rosters_since(from).into_iter().flatten() {
+            let (roster, fact) = view.roster_at(at)?;
+            let is_kept = view.keep().is_none_or(|keep| keep.holds(&roster.team));
+            if is_kept && !peers_keep.holds(&roster.team) && trust.has_skipped_a_version(&roster)? {
+                heads.push((view.chain_of(&fact)?, prefix(&fact.id().0)));
+            }
+        }
+        let heads = in_fair_order(heads, 1, |(chain, _)| (chain, 1)).into_iter().take(MAX_BELOW_CONFLICTS);
+        let names = Vec::from_iter(heads.map(|(_, name)| name));
+        if !names.is_empty() {
+            inbox.expect_news(names.len() as u64 * BYTES_PER_ITEM);
+            self.awaited_sents += 1;
+            self.outgoing.push(BelowMessage::Before(List(names)));
+        }
+        Ok(())
+    }
+
     /// A peer that keeps a team takes its roster in force without knowing the message. It gets the first of the list, one
     /// of the next two, one of the next four, and so on, so that a flood further down leaves the first places their chance.
     fn send_unasked(&mut self, context: &BelowContext, outbox: &mut Outbox) -> Result<bool> {
@@ -272,6 +318,14 @@ impl BelowConflicts {
         let has_any = !items.is_empty();
         push(&view, outbox, items).map(|()| has_any)
     }
+}
+
+/// Queues what the peer has asked for. A partial one has dropped any of it that came before the conflict did.
+fn serve(host: &Host, parameters: &Parameters, outbox: &mut Outbox, items: Vec<Item>) -> Result<()> {
+    if parameters.is_peer_partial {
+        outbox.forget_sent(&Vec::from_iter(items.iter().map(|item| ItemRef::Fact(item.at))));
+    }
+    push(&host.view()?, outbox, items)
 }
 
 fn push(view: &View, outbox: &mut Outbox, items: Vec<Item>) -> Result<()> {

@@ -244,12 +244,61 @@ fn a_flood_of_conflicts_takes_only_its_share_of_the_places() {
 
 /// The phone has met the team's admin, and the keeper gets the rival from someone else afterwards.
 #[test]
-#[should_panic(expected = "the phone held the removal")] // Known issue: bug 11600.
 fn a_removal_crosses_a_phone_that_never_sees_the_conflict_above_it() {
+    in_each_scene(|scene, order| {
+        scene.tell_phone(&[scene.removal(2)]);
+        scene.tell_phone(&[scene.removal(3)]);
+        reconcile(order([&scene.keeper, &scene.phone]));
+        give(&scene.keeper, &[scene.rival(3)]);
+        assert_eq!(scene.version(), 2, "the phone held the removal");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the phone held the removal")] // Known issue: bug 11600.
+fn so_does_one_below_two_conflicts_that_the_phone_never_sees() {
     let scene = Scene::new(true);
-    scene.tell_phone(&[scene.removal(2)]);
-    scene.tell_phone(&[scene.removal(3)]);
+    (2..5).for_each(|version| scene.tell_phone(&[scene.removal(version)]));
+    reconcile([&scene.keeper, &scene.phone]);
+    give(&scene.keeper, &[scene.rival(3), scene.rival(4)]);
+    assert_eq!(scene.version(), 2, "the phone held the removal");
+}
+
+#[test]
+#[should_panic(expected = "the depot held the removal")] // Known issue: bug 11600.
+fn so_does_one_that_was_replaced_before_the_phone_heard_of_it() {
+    let scene = Scene::new(true);
+    scene.tell_phone(&[scene.removal(2), scene.removal(3)]);
     reconcile([&scene.keeper, &scene.phone]);
     give(&scene.keeper, &[scene.rival(3)]);
-    assert_eq!(scene.version(), 2, "the phone held the removal");
+    assert_eq!(scene.version(), 2, "the depot held the removal");
+}
+
+#[test]
+fn two_rivals_just_below_a_head_cross_together() {
+    in_each_scene(|scene, order| {
+        let second = scene.net.roster(&scene.net.teams[1][0], 2, &scene.net.teams[1]);
+        scene.tell_phone(&[scene.removal(2), second]);
+        scene.tell_phone(&[scene.removal(3)]);
+        reconcile(order([&scene.keeper, &scene.phone]));
+        give(&scene.keeper, &[scene.rival(3)]);
+        assert_eq!(scene.version(), 1);
+    });
+}
+
+#[test]
+fn a_skipped_version_costs_its_own_bytes_and_about_two_round_trips() {
+    both_ways(|order| {
+        let [next, skipping] = [2..3, 2..4].map(|versions| {
+            let scene = Scene::new(true);
+            versions.for_each(|version| scene.tell_phone(&[scene.removal(version)]));
+            let [dialer, listener] = order([&scene.phone, &scene.keeper]);
+            scene.net.meet(dialer, listener, 60.0)
+        });
+        let costs = [&next, &skipping].map(|it| (it.bytes, it.round_trips));
+        assert!(
+            skipping.bytes < next.bytes + 500 && skipping.round_trips < next.round_trips + 2.1,
+            "{costs:?}"
+        );
+    });
 }
