@@ -10,8 +10,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 
 | bug | what is left |
 | --- | --- |
-| | **A revoked key can be trusted** |
-| [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | | **Other limits** |

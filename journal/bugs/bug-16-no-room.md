@@ -110,3 +110,9 @@ An independent check agrees with this argument, by reading. It forces some bound
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## A question that carries the enrollment
+
+A later reading proposed that the question carry the subkey's enrollment, and be refused if its sponsor is full. A signed request does that already, and nobody had tested it. `a_request_that_carries_a_declined_enrollment_is_refused_although_the_list_is_full` takes a subkey that the device denies, and gets a refusal for its request. It passes with no change, since a declined enrollment ends the agreements on that subtree.
+
+So the wrong no is left for questions that have only a key: `check`, sshd and TLS. Those have no enrollment to carry, and the argument and the patch above apply to them.

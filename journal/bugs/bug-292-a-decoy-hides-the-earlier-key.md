@@ -1,6 +1,6 @@
 # Bug 292: a thief's decoy hid a device's earlier key
 
-Status: fixed
+Status: fixed, but for [bug 12802](bug-12802-decoys-that-arrive-first.md).
 
 **Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
 
@@ -41,3 +41,7 @@ Stolen admins had puppets enroll the new key again, each with a decoy. Each row 
 | 4, 5 or 8 | 1 | 20 | 0 |
 
 So one thief can hide it, but not in silence. A stolen sponsor's own facts were not tried. Since [one secret](../decisions/one-secret.md), no sponsor ends the old key unasked.
+
+## The first sponsor is always asked
+
+The search now also reads the sponsor whose enrollment of the key the device has held longest. A thief has the key only after the move, so that is usually the real one. `no_number_of_later_decoys_hides_it` has one thief with 300 puppets, and eight thieves, and failed for both before. The search reads at most five sponsors, where it read four.

@@ -29,3 +29,10 @@ An independent check moved a device with nine subkeys: the request carried four,
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+Its proposals have been tried:
+
+- **One signed statement that ends all the subkeys.** The only one that every release obeys is the old key's revocation of itself. Release 0.1.0 carried that, and [it was taken out](../decisions/one-secret.md#the-options): in a model of 100,000 lives it cut off 158 teams, and 409 if requests were photographed. A statement that ends only the subkeys would be a new kind of fact, which release 0.3.0 would ignore, so the two would reach different verdicts.
+- **A request in several codes.** The bundle that `join` prints is that second code. A sponsor who refused the first code without it would be stopped by every request that was pasted alone.
+
+Not tried: the packed form of a datagram, about 70 bytes in place of 206. It would only move the figure to about eleven, and a sponsor of release 0.3.0 could not read it.

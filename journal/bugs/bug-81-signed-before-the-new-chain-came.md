@@ -1,6 +1,6 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
-Status: open (loss). **An admin's store is wiped in the middle of a handover.** She enrolled keys or signed rosters under the leaving admin, and the wipe came before she had signed them again under the successor. Once the leaving admin is revoked, those facts are cut off and no peer sends them back to her. The enrolled keys need a rescue.
+Status: open (loss). **An admin's store is wiped in the middle of a handover.** She enrolled keys or signed rosters under the leaving admin, and the wipe came before she had signed them again under the successor. Once the leaving admin is revoked, those facts are cut off and no meeting brings them back to her. Provision her device from the snapshot of a peer that holds them and has not been compacted, and run `handover recover`. If no peer has them, the enrolled keys need a rescue.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
@@ -70,3 +70,11 @@ Cost: if the successor never takes over, the device keeps its own cut-off facts 
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## If peers hold what she signed
+
+That review proposed that peers hand cut-off facts back to their own signer. It would not help `test_a_wipe`, in which no peer ever gets the enrollment. It aims at a wider case, which is now marked too: `test_a_wipe_although_peers_hold_what_she_signed`.
+
+The rule was tried on real daemons with a snapshot as the carrier, since a snapshot has the cut-off facts. After a provision, `handover recover` brings her tablet back (`test_the_snapshot_of_such_a_peer_gives_it_back`). So the facts suffice, and the status now gives that cure.
+
+**The same in a meeting was not built.** It needs a new message and an exception to the rule that nothing below a revoked key travels. Her own facts would not be enough, either: without the leaver's cut-off rosters, her copies undo the leaver's removals ([bug 118](bug-118-a-late-copy-undoes-a-removal.md)), and those rosters may be a revoked thief's flood.

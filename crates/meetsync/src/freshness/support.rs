@@ -182,9 +182,10 @@ impl AnswerContext<'_> {
         roster: Option<&InForce>,
         support: Support,
     ) -> Result<Support, NoAnswer> {
-        let (Ok(oldest), Some(roster), true) = (&support, roster, self.holds_only_part()) else {
-            return Ok(support);
-        };
+        let (Ok(oldest), Some(roster)) = (&support, roster) else { return Ok(support) };
+        if !self.holds_only_part() {
+            return self.with_keepers_of_members(key, roster, *oldest);
+        }
         // A member may have a further enrollment anywhere, and only a device that has caught up is sure to have heard.
         let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
         let mut scopes = Vec::new();
@@ -206,6 +207,39 @@ impl AnswerContext<'_> {
         }
         let has_say = |it: &Agreement| scopes.iter().all(|scope| it.speaks_for(scope));
         Ok(self.support_for_spans(needed, &has_say)?.map(|index| index.max(*oldest)))
+    }
+
+    /// A whole device needs only a witness that keeps each member's scope. If it needed agreement there, one member's
+    /// flood would stop the denials of every team that lists it.
+    fn with_keepers_of_members(
+        &self,
+        key: &Key,
+        roster: &InForce,
+        mut oldest: usize,
+    ) -> Result<Support, NoAnswer> {
+        // No tool makes a subkey of an admin or a device, so a removed member's denial waits for nothing.
+        if self.agreements.get(oldest).is_some_and(|it| it.witness_keep.is_none())
+            || self.trust.member_grant(key)?.is_some()
+        {
+            return Ok(Ok(oldest));
+        }
+        'members: for member in &roster.members {
+            if !self.trust.looks_trusted(member)? {
+                continue;
+            }
+            // One of its scopes is enough, since a thief may have enrolled it again in any other.
+            let grants = self.trust.live_grants(member)?;
+            for (index, agreement) in self.agreements.iter().enumerate() {
+                if grants.iter().any(|grant| agreement.speaks_for(&grant.scope))
+                    && self.is_valid(agreement)?
+                {
+                    oldest = oldest.max(index);
+                    continue 'members;
+                }
+            }
+            return Ok(Err(self.not_agreed(Some(*member))));
+        }
+        Ok(Ok(oldest))
     }
 
     /// Takes `support` away if an awaited revocation could cut off a roster that decides.

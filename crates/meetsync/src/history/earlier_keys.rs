@@ -156,6 +156,9 @@ impl Trust<'_> {
         let mut said = Said { is_enrolled: !sponsors.is_empty(), earlier: Vec::new(), others };
         let mut signers = in_fair_order(sponsors, 1, |chain| (chain, 1));
         signers.truncate(MAX_SPONSORS);
+        // A thief has the key only once its device has moved, so the real sponsor's enrollment usually came first.
+        let first = self.view().first_enrollment(&key)?.map(|link| link.chain.clone());
+        signers.extend(first.filter(|chain| !signers.contains(chain)));
         signers.extend(signers.iter().map(|sponsor| sponsor.child(key)).collect_vec());
         for signer in &signers {
             let (words, signed) = index.find(self.view(), signer, &key)?;

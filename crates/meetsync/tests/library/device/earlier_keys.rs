@@ -270,6 +270,43 @@ fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
     assert_eq!(is_found, [true, true]);
 }
 
+/// So many stolen admins each have so many puppets enroll the moved device's key again, with a decoy as its earlier key.
+fn is_found_among_decoys(thieves: usize, puppets: usize, come_first: bool) -> bool {
+    let [root, ..] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "n");
+    let (old, new) = (root.enroll("old", Role::Device, "n"), sponsor.enroll("new", Role::Device, "n"));
+    let word = |sponsor: &Member, old: &Member| {
+        let proof = RescueProof::sign(&old.secret, root.charter.id(), new.key()).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        sponsor.sign(Body::Unknown { kind: 8, bytes })
+    };
+    let (honest, mut decoys) =
+        (vec![sponsor.enrollment(), new.enrollment(), word(&sponsor, &old)], Vec::new());
+    for thief in 0..thieves {
+        let admin = root.enroll(&format!("thief {thief}"), Role::Admin, "n");
+        decoys.push(admin.enrollment());
+        for n in 0..puppets {
+            let puppet = admin.enroll(&format!("puppet {thief}.{n}"), Role::Admin, "n");
+            let again = puppet.enroll("new", Role::Admin, "n");
+            decoys.extend([puppet.enrollment(), again.enrollment(), word(&puppet, &puppet)]);
+        }
+    }
+    let [first, then] = if come_first { [decoys, honest] } else { [honest, decoys] };
+    let phone = Phone::caught_up(&root).holding(&first).holding(&then);
+    phone.earlier_keys(new.key()).unwrap().iter().any(|one| one.key == old.key())
+}
+
+#[test]
+fn no_number_of_later_decoys_hides_it() {
+    assert_eq!([is_found_among_decoys(1, 300, false), is_found_among_decoys(8, 1, false)], [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it is hidden")] // Known issue: bug 12802.
+fn nor_do_decoys_that_arrive_first() {
+    assert!(is_found_among_decoys(8, 1, true), "it is hidden");
+}
+
 #[test]
 fn an_earlier_key_that_many_keys_name_is_searched_once() {
     let [root, ..] = roots();

@@ -7,6 +7,7 @@ use meetsync::fact::{Body, Fact, FactId, Key, Role, Scope};
 use meetsync::meeting::wire::{HeadsMessage, Message, Offer};
 use meetsync::platform::work;
 use meetsync::{Allowances, Caps, Device, Outcome, Platform, Settings, Side, Staleness, WhenStale};
+use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::{Meeting, both_ways, channel, meet};
 use meetsync_testkit::network::{count_held, give, maintain, open_caught_up, settings};
 use meetsync_testkit::radio::Speed;
@@ -205,6 +206,24 @@ fn a_conflict_at_the_top_is_refused_whoever_holds_which_list() {
         assert!(!refused.is_empty() && refused.iter().all(|team| *team < 4), "{refused:?}");
         assert!(scene.refused(&behind, &all).iter().all(|team| *team < 4));
     });
+}
+
+#[test]
+#[should_panic(expected = "it answers without the flag")] // Known issue: bug 12803.
+fn a_conflict_below_the_roster_in_force_is_flagged_with_the_answer() {
+    let scene = Scene::new();
+    let rivals = Vec::from_iter((0..TEAMS).map(|team| scene.roster(&scene.teams[team][0], team, TOP / 2, 2)));
+    let (behind, ahead) = (scene.behind(&[]), scene.ahead(&rivals));
+    scene.meet_for(SECONDS, &behind, &ahead);
+    let is_flagged = |device: &Device, team| {
+        !device.conflicts(Some(scene.scope(team)), None, 1).unwrap().conflicts.is_empty()
+    };
+    assert!((0..TEAMS).all(|team| is_flagged(&ahead, team)));
+    let refused = scene.refused(&behind, &rivals);
+    assert!(
+        (0..TEAMS).all(|team| refused.contains(&team) || is_flagged(&behind, team)),
+        "it answers without the flag"
+    );
 }
 
 #[test]

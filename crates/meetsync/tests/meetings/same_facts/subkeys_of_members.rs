@@ -1,10 +1,10 @@
 //! A key that is trusted already becomes the subkey of a listed member of another team.
 
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Error};
-use meetsync_testkit::Network;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
 
 use super::partial_devices::caught_up;
 
@@ -32,11 +32,55 @@ fn a_partial_gate_does_not_deny_it() {
 }
 
 #[test]
-#[should_panic(expected = "a member's subkey gets Ok(false)")] // Known issue: bug 4421.
 fn nor_does_a_whole_gate() {
     assert_it_is_never_denied(|net, depot| {
         let gate = net.device(&net.teams[0][4], &[]);
         meet(&gate, depot);
         gate
     });
+}
+
+/// What a whole gate answers about another team's subkey, after each of three short meetings with a depot.
+fn answers_beside(backlog: impl Fn(&Network, &Member) -> Vec<Fact>) -> [Option<bool>; 3] {
+    let net = Network::new();
+    let (team, app) = (&net.teams[0], net.enroll(&net.teams[1][1], Role::Subkey));
+    let history = [net.roster(&team[0], 1, &team[..5]), app.enrollment()];
+    let [gate, depot] = [&team[4], &net.root].map(|member| net.device(member, &history));
+    give(&depot, &backlog(&net, &app));
+    [(); 3].map(|()| {
+        net.meet(&gate, &depot, 3.0);
+        gate.is_allowed(&app.key(), &team[0].scope).ok()
+    })
+}
+
+fn floods(net: &Network) -> Vec<Fact> {
+    net.teams[0][1..3].iter().flat_map(|member| member.subkeys(9000)).collect()
+}
+
+#[test]
+fn the_floods_of_listed_members_stop_no_denial() {
+    assert_eq!(answers_beside(|net, _| floods(net)), [Some(false); 3]);
+}
+
+#[test]
+#[should_panic(expected = "it is denied")] // Known issue: bug 4421.
+fn nor_is_it_denied_while_its_enrollment_lies_in_a_backlog() {
+    let answers = answers_beside(|net, app| {
+        [floods(net), vec![net.enroll_again(&net.teams[0][1], app, Role::Subkey).enrollment()]].concat()
+    });
+    assert!(!answers.contains(&Some(false)), "it is denied");
+}
+
+#[test]
+fn a_members_second_enrollment_in_a_scope_that_no_witness_keeps_stops_no_denial() {
+    let net = Network::new();
+    let (team, app) = (&net.teams[0], net.enroll(&net.teams[0][5], Role::Subkey));
+    let again = net.enroll_again(&net.teams[1][0], &team[1], Role::Device);
+    let depot =
+        net.device(&net.root, &[net.roster(&team[0], 1, &team[..5]), app.enrollment(), again.enrollment()]);
+    let (gate, witness) = (net.device(&team[4], &[]), caught_up(&net, &team[0], &["r0/t0"], &depot));
+    meet(&gate, &depot);
+    net.clock.advance(gate.settings().stale_after);
+    meet(&gate, &witness);
+    assert!(!gate.is_allowed(&app.key(), &team[0].scope).unwrap());
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Error, Staleness};
+use meetsync::{AccessError, Error, Need, Staleness};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 
@@ -122,4 +122,19 @@ fn a_flood_of_declined_subkeys_pushes_out_neither_another_tablets_nor_a_roster()
 #[should_panic(expected = "it denies a key whose enrollment it declined")] // Known issue: bug 16.
 fn nor_is_one_of_more_subkeys_than_the_list_holds_denied() {
     assert!(after_declining_subkeys(200)[0], "it denies a key whose enrollment it declined");
+}
+
+#[test]
+fn a_request_that_carries_a_declined_enrollment_is_refused_although_the_list_is_full() {
+    let net = Network::new();
+    let (admin, thief) = (&net.teams[0][0], &net.teams[0][5]);
+    let [west, friend] = filled(&net, thief, DEVICE_BYTES, &[roster(admin, 7, &[thief], 0)]);
+    let subkeys = Vec::from_iter((0..200).map(|_| net.enroll(thief, Role::Subkey)));
+    west.ledger().deliver(&Vec::from_iter(subkeys.iter().map(|it| vec![it.enrollment()])), || ()).unwrap();
+    west.meet(&friend);
+    let denied = subkeys.iter().find(|it| west.trusts(&it.key()) == Some(false)).unwrap();
+    let app = net.device(denied, &[denied.enrollment()]);
+    let request = app.sign_request(west.key(), west.challenge().unwrap(), &admin.scope, b"", true).unwrap();
+    let answer = west.verify_request(&request, &admin.scope, Need::Member);
+    assert!(matches!(answer, Err(AccessError::NoAnswer(Error::Stale(_)))), "{answer:?}");
 }
