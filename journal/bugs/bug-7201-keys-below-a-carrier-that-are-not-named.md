@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: open (wrong yes). **A meeting that is cut before all revocations have crossed.** Early in a long meeting, a peer sends a list of the revocations that are still to come, and the device stops saying yes for those keys. That list is missing if the link drops within about two round trips and 5 KB after the handshake. It is incomplete if over 256 keys below the peer are revoked, and more than eight different sponsors had enrolled them. The device then goes on trusting keys whose revocations did not cross. Let the two devices meet again until the meeting is complete.
+Status: fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md): see [the last section](#the-first-message).
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 
@@ -83,3 +83,30 @@ The case of [bug 11007](bug-11007-a-deputy-voids-a-warning.md), 200 revoked tabl
 | 12,000 or 16,000 bytes | 0 of 12 |
 
 Without the deputy, no run allowed any at 9,000 bytes. At that cut it showed only where the coordinator's key sorts before the deputy's. So the account is given, but behind several KB of the first reply. Which message that is was not traced. A first guess, that markers below the deputy are not named, did not show in virtual time.
+
+## The first message
+
+**The late account, traced.** A batch of 200 revocations looks like a flood. So the coordinator first pushed up to 32 revocations by the tally (4.6 KB), then one message of facts (2.2 KB), and only then the names (1.6 KB, in one frame). The deputy only made the revocations longer and the guess harder.
+
+**Fix.** With the proof of its key, each side sends up to eight digests of 18 bytes (optional message 94, `meeting/transfer/own_revocations.rs`). They are for the markers directly under itself, and under the latest sponsors whose keys it has revoked from above. The other such sponsors follow with the account, up to 4,096 digests in all. A new keyspace of the index lists them by signer, so no thief can add one or use up the walk. Names take a digest back.
+
+The receiver compares the digests only if the meeting is cut, fails, times out or is given up for its memory. It does that in `Session::finish`. A difference then has the same effect as one in the account. A read that fails counts as a difference. The first reply also names its keys now if they are fewer than ten.
+
+| option | why not |
+| --- | --- |
+| More of the account's digests, for the sponsors that a walk of the markers finds ([the attempt](#which-part-is-forced)) | A thief's 512 sponsors end the walk. Each digest takes 115 bytes, and release 0.3.0 hangs up on a ninth |
+| One digest of all that the carrier has signed | It differs for good where the gate holds another signer's revocation of one key. Beside a flood, each cut meeting with a root then stops every yes |
+| The names first | 2 KB is itself the window in which the link breaks |
+| Comparing the digests as they come | Each ordinary meeting with news would refuse a whole team for a round trip, and cost the gate a sum |
+| A refusal of all below the carrier until her last digest has come | A thief's flood makes the account necessary, so it would decide when an early cut stops other regions |
+
+**Cost.** A device with a revoked child sends about 22 bytes more in each meeting, and takes one sum for each digest. No device sends more than 150 at first. The index grows by one entry for each revocation from above, and by none for a sponsor's own.
+A meeting that runs to its end adds no refusal. One that is cut before the markers are agreed adds one case: the gate is ahead of the carrier under one of those sponsors. That sponsor's keys of that tier are then refused until the next meeting with any witness, unless the carrier's first reply has taken the digest back. A root's or a coordinator's digest covers only the keys that she has enrolled herself, so it differs only if one of the two lacks the revocation of such a key.
+
+**Tests.** `cut_short_at_once.rs` cuts the link 300 bytes into the carrier's first flight, in both roles. The marked test for the far sponsors has lost its mark. The simulator's judge allows the refusal only after a short digest that was not taken back, for that sponsor and tier, in a meeting that was not read to its end.
+
+**What is left.**
+
+- What the carrier only carries, beyond the account's 256 names and 8 digests. That is [forced](#which-part-is-forced).
+- A cut before the 18 bytes of a ninth or later sponsor. The gate cannot tell it from a meeting in which a thief's flood alone has made the difference. For subkeys those digests are sent only in a long meeting.
+- A carrier or a gate of release 0.3.0. So is a revocation from above that the carrier signed before her upgrade, until her index is made anew: the old tables get no entries.

@@ -1,6 +1,6 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
-Status: limit A. **A meeting is cut before a revocation has crossed.** The device's earlier agreement then still gives a yes for the revoked key. This happens if the key is not below the peer that carries the revocation, or if the cut comes before that peer has proved its own key. The device may have seen signs of the missing revocation, such as a count, a sketch or the key's name. But those are unsigned, and a thief can send the same without any revocation. If the device refused because of them, one thief could stop answers anywhere.
+Status: limit A. **A meeting is cut before a revocation has crossed.** The device's earlier agreement then still gives a yes for the revoked key. This happens if the key is not below the peer that carries the revocation, or if the cut comes before that peer has proved its own key and reported the revocation. A peer reports those that it has signed itself within its first few hundred bytes, for up to eight sponsors. It reports others later, and only for so many keys. The device may have seen signs of the missing revocation, such as a count, a sketch or the key's name. But those are unsigned, and a thief can send the same without any revocation. If the device refused because of them, one thief could stop answers anywhere.
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 

@@ -14,6 +14,8 @@ pub struct Warnings {
     revoked: Vec<(Key, [u8; 8])>,
     /// The chain of a sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
     digested: Vec<(Subtree, bool)>,
+    /// A peer, and the first bytes of a sponsor's key with that tier, for each short digest that it has not taken back.
+    short_digests: Vec<(Key, ([u8; 8], bool))>,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
 }
 
@@ -50,6 +52,14 @@ impl Warnings {
                 let below = digests.0.iter().filter(|it| it.sponsor.contains(&peer));
                 self.digested.extend(below.map(|it| (it.sponsor.clone(), it.are_subkeys)))
             }
+            Message::OwnRevocations(digests) => {
+                for digest in &digests.0 {
+                    match digest.fingerprint {
+                        Some(_) => self.short_digests.push((peer, digest.children)),
+                        None => self.short_digests.retain(|it| *it != (peer, digest.children)),
+                    }
+                }
+            }
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
@@ -70,7 +80,14 @@ impl Warnings {
         held.live_grants(asked).any(|grant| {
             let (chain, is_subkey) = (grant.chain_to(asked), key == asked && grant.role == Role::Subkey);
             let is_digested = |above: &[Key]| {
-                !is_whole && self.digested.iter().any(|it| it.0[..] == *above && it.1 == is_subkey)
+                let is_of_sponsor = |(peer, (name, are_subkeys)): &(Key, ([u8; 8], bool))| {
+                    above.contains(peer)
+                        && above.last().is_some_and(|sponsor| sponsor.0.starts_with(name))
+                        && *are_subkeys == is_subkey
+                };
+                !is_whole
+                    && (self.digested.iter().any(|it| it.0[..] == *above && it.1 == is_subkey)
+                        || self.short_digests.iter().any(is_of_sponsor))
             };
             chain
                 .iter()

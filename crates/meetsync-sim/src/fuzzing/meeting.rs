@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::meeting::wire::{
-    BelowMessage, Channel, HeldMessage, List, Message, NewsMessage, RemovalsMessage, RunMessage,
+    BelowMessage, Channel, HeldMessage, List, Message, NewsMessage, RemovalsMessage, RunMessage, ShortDigest,
     SponsorDigest, StreamMessage,
 };
 use meetsync::platform::Entropy;
@@ -126,10 +126,17 @@ fn rare_messages() -> Vec<Message> {
     let sponsor = [meetsync::fact::Key([7; 32])].into_iter().collect();
     let under =
         Message::RevokedUnder(List(vec![SponsorDigest { sponsor, are_subkeys: true, fingerprint: [7; 16] }]));
+    let own = [Some([7; 8]), None].map(|fingerprint| ShortDigest { children: ([7; 8], true), fingerprint });
     let within = StreamMessage::Within(List(vec![Default::default()]));
     news.into_iter()
         .map(|news| Message::News(news(List(vec![[7; 8]]))))
-        .chain([no_room, lacks, under, Message::Cut(List(vec![Default::default()]))])
+        .chain([
+            no_room,
+            lacks,
+            under,
+            Message::OwnRevocations(List(own.into())),
+            Message::Cut(List(vec![Default::default()])),
+        ])
         .chain(
             [RemovalsMessage::Names, RemovalsMessage::Want]
                 .map(|form| Message::Removals(form(List(vec![[7; 8]])))),

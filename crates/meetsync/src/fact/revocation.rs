@@ -130,6 +130,17 @@ impl Revocation {
     }
 }
 
+impl Fact {
+    /// For a revocation, or a notice of one, that a key above the revoked key's sponsor has signed: those two.
+    pub(crate) fn revoker_above_sponsor(&self) -> Option<(Key, Key)> {
+        let revocation = self.revocation()?;
+        match &revocation.as_revocation()?.proof {
+            Proof::Sponsor { path } if path.len() > 1 => Some((revocation.author(), path[0].sponsor)),
+            _ => None,
+        }
+    }
+}
+
 impl PathConsent {
     /// The consent that an enrollment holds.
     pub fn in_fact(fact: &Fact) -> Option<Self> {

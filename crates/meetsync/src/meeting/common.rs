@@ -11,6 +11,7 @@ use super::opening::channel::Channel;
 use super::opening::eager::Announced;
 use super::opening::own_standing::OwnStanding;
 use super::timeouts::Timeouts;
+use super::transfer::own_revocations::UncomparedDigests;
 use super::{MeetingFindings, Pipeline, Report, Side};
 use crate::store::Generation;
 
@@ -38,6 +39,7 @@ pub struct Common {
     pub taken_outside: u64,
     pub conclusions: Conclusions,
     pub findings: MeetingFindings,
+    pub uncompared_digests: Option<UncomparedDigests>,
 }
 
 impl Common {

@@ -31,6 +31,10 @@ impl Meeting {
 
     /// Works until there is something to send, or nothing left to do.
     fn prepare(&mut self, host: &Host) -> Result<()> {
+        // Nothing goes ahead of these, unless a listener's first frame is still to be filled.
+        if let Some(exchange) = self.state.exchange_mut().filter(|_| self.common.channel.is_live()) {
+            self.common.outgoing.extend(exchange.first_digests(host)?);
+        }
         if self.push_by_tally(host)? && !self.common.outgoing.is_empty() {
             return Ok(());
         }

@@ -71,6 +71,9 @@ impl Meeting {
 
     pub(super) fn end(&mut self, host: &Host) {
         self.update_report(host);
+        if self.common.report.outcome == Outcome::Cut {
+            self.common.uncompared_digests = self.take_uncompared_digests();
+        }
         self.state.close();
     }
 
@@ -83,6 +86,7 @@ impl Meeting {
             self.common.report.fault.get_or_insert(failure.fault());
         }
         if let Some(exchange) = self.state.exchange_mut() {
+            self.common.uncompared_digests = exchange.take_uncompared_digests();
             self.common.waiting.extend(exchange.take_held());
             if matches!(failure, Failure::Store(StoreError::Io(_)))
                 && self.common.waiting.iter().any(Message::carries_facts)

@@ -187,7 +187,9 @@ pub fn signed_chain(host: &Host, peer: &Key, shown: &[u8]) -> Option<Subtree> {
 
 /// Caps the queued messages of a peer that is not admitted, since anyone can open many such meetings.
 pub fn limit_waiting(waiting: &mut VecDeque<Message>, is_refused: bool) -> Result<()> {
-    waiting.retain(|message| !matches!(message, Message::Run(_)) && (!is_refused || message.is_about_peer()));
+    // Digests are about keys below the peer, and no such key is known either.
+    let is_of_no_use = |message: &Message| matches!(message, Message::Run(_) | Message::OwnRevocations(_));
+    waiting.retain(|message| !is_of_no_use(message) && (!is_refused || message.is_about_peer()));
     if waiting.iter().filter(|message| !message.is_about_peer()).count() > MAX_EARLY_MESSAGES {
         return Err(Failure::Protocol("it says too much before it has shown its chain"));
     }

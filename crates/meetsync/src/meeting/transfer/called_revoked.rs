@@ -12,6 +12,7 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::news::NewsMessage;
+use super::own_revocations::{HeardDigests, SentDigests};
 use super::prefix;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{MANY_REVOCATIONS, MAX_LIST};
@@ -43,7 +44,7 @@ pub struct SponsorDigest {
 
 impl SponsorDigest {
     fn new(view: &View, salt: &[u8; 32], tier: Tier, sponsor: Subtree) -> store::Result<Self> {
-        let fingerprint = view.sum(&tier.own(&sponsor), &Digest::default())?.fingerprint(salt);
+        let fingerprint = marker_fingerprint(view, salt, &tier.own(&sponsor))?;
         Ok(Self { sponsor, are_subkeys: tier == Tier::RevokedSubkeys, fingerprint })
     }
 
@@ -59,9 +60,13 @@ impl SponsorDigest {
 
     /// Whether this side is known to hold the same markers.
     fn is_held(&self, host: &Host, salt: &[u8; 32]) -> bool {
-        let own = host.view().ok().and_then(|view| view.sum(&self.span(), &Digest::default()).ok());
-        own.is_some_and(|own| own.fingerprint(salt) == self.fingerprint)
+        let own = host.view().and_then(|view| marker_fingerprint(&view, salt, &self.span()));
+        own.is_ok_and(|own| own == self.fingerprint)
     }
+}
+
+pub(super) fn marker_fingerprint(view: &View, salt: &[u8; 32], span: &Span) -> store::Result<[u8; 16]> {
+    Ok(view.sum(span, &Digest::default())?.fingerprint(salt))
 }
 
 /// What this side has told of the revoked keys below it.
@@ -72,11 +77,12 @@ pub struct Told {
     pub are_subkeys_next: bool,
     /// The keys that its first reply and its accounts have named.
     named: HashSet<ShortId>,
+    pub own: SentDigests,
 }
 
 impl Told {
     pub fn memory_bytes(&self) -> usize {
-        self.named.capacity() * size_of::<ShortId>()
+        self.named.capacity() * size_of::<ShortId>() + self.own.memory_bytes()
     }
 
     /// The peer takes the keys of a `Revoked` among `messages` as a warning too, so they need not be named again.
@@ -103,9 +109,11 @@ impl Told {
         let (trust, own) = (host.ledger.trust()?, host.link_key.owner());
         let tops = trust.live_grants(&own)?.iter().map(|grant| grant.subtree()).collect();
         let (view, mut keys, mut unnamed) = (trust.view(), Vec::new(), Vec::new());
+        let mut named = HashSet::new();
         for (sponsor, count) in sponsors(view, progress, tier, tops)? {
             if keys.len() + count <= view.caps().named_keys.min(NAMES) {
                 keys.extend(names(view, &view.items(&tier.own(&sponsor), count)?)?);
+                named.insert(tier.own(&sponsor));
             } else {
                 unnamed.push((sponsor, count));
             }
@@ -115,18 +123,34 @@ impl Told {
         let digests: Vec<_> = unnamed.into_iter().take(DIGESTS).map(digest).collect::<store::Result<_>>()?;
         keys.retain(|key| self.named.insert(*key));
         let digests = (!digests.is_empty()).then_some(Message::RevokedUnder(List(digests)));
-        Ok(digests.into_iter().chain(naming(keys)).collect())
+        let others =
+            self.own.others(host, salt, tier, |span| named.contains(span) || progress.covers(span))?;
+        let taken_back = self.own.take_back(|span| named.contains(span));
+        Ok(others.into_iter().chain(digests).chain(naming(keys)).chain(taken_back).collect())
     }
 
     /// Names the keys below this one whose markers are among `items`, if so many markers take long enough to be cut
     /// short.
     pub fn ahead_of(&self, host: &Host, items: &[Item]) -> Result<Option<Message>> {
-        let marks = || items.iter().filter(|item| Tier::of(&item.address).holds_markers());
-        if marks().count() < MANY_REVOCATIONS {
-            return Ok(None);
-        }
+        let marks = Vec::from_iter(items.iter().filter(|item| Tier::of(&item.address).holds_markers()));
+        if marks.len() < MANY_REVOCATIONS { Ok(None) } else { self.name_below(host, marks) }
+    }
+
+    /// Names the keys below this one among the `marks` of a reply, however few. If the peer lacks no other marker of that
+    /// tier, the names take the place of the digests.
+    pub fn ahead_of_reply(&mut self, host: &Host, marks: &[Item], are_all: bool) -> Result<Vec<Message>> {
+        let names = self.name_below(host, marks)?;
+        let taken_back = self.own.take_back(|span| are_all && Tier::of(&span.start) == Tier::RevokedMembers);
+        Ok(names.into_iter().chain(taken_back).collect())
+    }
+
+    fn name_below<'a>(
+        &self,
+        host: &Host,
+        marks: impl IntoIterator<Item = &'a Item>,
+    ) -> Result<Option<Message>> {
         let own = host.link_key.owner();
-        let below = marks().filter(|mark| address::chain_at(&mark.address).contains(&own));
+        let below = marks.into_iter().filter(|mark| address::chain_at(&mark.address).contains(&own));
         let mut keys = names(&host.view()?, below)?;
         keys.retain(|key| !self.named.contains(key));
         Ok(naming(keys))
@@ -191,6 +215,7 @@ pub struct Heard {
     /// Where the log ended when those were last compared, and how many of them were last reported.
     compared_at: Option<Position>,
     reported: Option<usize>,
+    pub own: HeardDigests,
 }
 
 impl Heard {
@@ -219,7 +244,7 @@ impl Heard {
 
     /// The device keeps those keys until the meeting ends.
     pub fn memory_bytes(&self) -> usize {
-        self.name_count.min(MAX_LIST) * size_of::<ShortId>()
+        self.name_count.min(MAX_LIST) * size_of::<ShortId>() + self.own.memory_bytes()
     }
 
     /// Hands over what has changed since the last call.

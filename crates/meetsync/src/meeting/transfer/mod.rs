@@ -19,6 +19,7 @@ pub(super) mod late;
 pub(super) mod naming;
 pub(super) mod news;
 mod outbox;
+pub(super) mod own_revocations;
 mod packing;
 mod pipeline;
 mod reader;

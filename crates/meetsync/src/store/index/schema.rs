@@ -80,6 +80,9 @@ keyspaces! {
     /// The bulletins of roots and coordinators, by signer and date. The id settles a tie in the same way on all
     /// devices.
     Bulletins, bulletins(Chain, Descending, IdPrefix);
+    /// The first revocations that a key above the revoked key's sponsor has signed: by author and position, with that
+    /// sponsor. The tables of formats before 17 have none.
+    RevokedFromAbove, revoked_from_above(KeyPrefix, Descending, KeyPrefix);
 }
 
 impl Keyspace {

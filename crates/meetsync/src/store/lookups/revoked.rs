@@ -53,6 +53,21 @@ impl View {
         Ok(())
     }
 
+    /// The first bytes of the sponsors of the keys that `author` has revoked from above those sponsors, the latest first.
+    /// It goes through the `most` such revocations.
+    pub(crate) fn sponsors_passed_over_by(&self, author: &Key, most: usize) -> Result<Vec<[u8; 8]>> {
+        let (mut scan, mut sponsors) =
+            (self.index.scan(&schema::revoked_from_above().with(author))?, Vec::new());
+        for _ in 0..most {
+            let Some(sponsor) = scan.rest().and_then(|(fields, _)| fields.last_chunk()) else { break };
+            if sponsors.last() != Some(sponsor) {
+                sponsors.push(*sponsor);
+            }
+            scan.advance()?;
+        }
+        Ok(sponsors)
+    }
+
     /// The first few live markers of `span`. `span` is changed to begin behind them.
     pub fn next_markers(&self, span: &mut Span) -> Result<Vec<Item>> {
         let marks = self.items(span, MARKERS_AT_ONCE)?;

@@ -193,7 +193,8 @@ fn an_idle_meeting_costs_what_it_does_between_whole_devices_and_a_kibibyte_more_
             // If each lacks the other's scope, they also name their revoked subkeys.
             let names = if peer.key() == stranger.key() { 1024 } else { 0 };
             // The heads take one fingerprint, and the word that they are the same.
-            assert!(meeting.bytes <= usual + 32 + 24 + names, "{} bytes against {usual}", meeting.bytes);
+            // A phone that has revoked a subkey also sends one digest.
+            assert!(meeting.bytes <= usual + 32 + 24 + 21 + names, "{} bytes against {usual}", meeting.bytes);
         }
     });
 }

@@ -13,10 +13,10 @@ use crate::by_hand::{Call, tell};
 use crate::support::{assert_no_yes, complete, device, says_yes};
 
 /// The time of a byte at 4 KB/s.
-const SLOW: Duration = Duration::from_micros(250);
+pub const SLOW: Duration = Duration::from_micros(250);
 
 /// So many keys below `sponsor`, their enrollments, and their revocations by `revoker`.
-fn revoked(
+pub fn revoked(
     net: &Network,
     [sponsor, revoker]: [&Member; 2],
     role: Role,
@@ -28,7 +28,7 @@ fn revoked(
     (keys, enrollments, revocations)
 }
 
-fn gate_with(net: &Network, facts: &[Fact]) -> Device {
+pub fn gate_with(net: &Network, facts: &[Fact]) -> Device {
     let gate = device(net, &net.teams[21][4], facts);
     complete(&device(net, &net.teams[22][4], &[]), &gate);
     gate
@@ -178,7 +178,6 @@ fn a_false_digest_stops_a_yes_only_for_one_tier_of_keys_that_its_sender_could_re
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7201.
 fn no_yes_follows_a_cut_meeting_with_a_root_who_brings_hundreds_from_each_of_many_teams() {
     let net = Network::new();
     let (mut stolen, mut enrollments, mut revocations) = (Vec::new(), Vec::new(), Vec::new());

@@ -3,6 +3,7 @@
 pub mod alone;
 mod cut_short;
 mod cut_short_accounts;
+mod cut_short_at_once;
 pub mod full_subtree;
 pub mod late_enrollment;
 pub mod midway;
