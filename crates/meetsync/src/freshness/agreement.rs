@@ -43,6 +43,9 @@ pub struct Agreement {
     pub witness_keep: Option<crate::store::Keep>,
     /// The keys at the tops of those that are full only at the peer.
     pub skipped: Vec<Key>,
+    /// Those of them in whose subtrees it may not have brought all revocations either.
+    #[serde(skip)]
+    pub skipped_revocations: Vec<Key>,
     /// If it is exhaustive but for subtrees in which the peer has declined a revocation: the keys at their tops.
     pub only_unvouched: Vec<Key>,
     /// Where the witness has no room. A whole store that has agreed on all of such a subtree measures it itself.

@@ -319,6 +319,7 @@ mod tests {
             is_exhaustive: false,
             witness_keep: None,
             skipped: Vec::new(),
+            skipped_revocations: Vec::new(),
             only_unvouched: Vec::new(),
             full_at_witness: Vec::new(),
             lacked_by_witness: Vec::new(),

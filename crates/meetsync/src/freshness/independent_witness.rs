@@ -30,13 +30,41 @@ impl AnswerContext<'_> {
         agreement.sources().filter(move |key| has_lost_past || agreement.witness.contains(key))
     }
 
+    /// Whether `agreement` is on all that is `kept`, but for some subtrees of devices. Those hold only subkeys, which are
+    /// on no witness's chain.
+    fn covers_all_witnesses(&self, agreement: &Agreement, kept: &Spans) -> Result<bool, NoAnswer> {
+        for gap in kept.iter().flat_map(|span| agreement.spans.gaps(span)) {
+            let left_out = address::subtree_around(&gap);
+            let grants =
+                left_out.last().map(|key| self.trust.live_grants(key)).transpose()?.unwrap_or_default();
+            if grants.is_empty() || grants.iter().any(|grant| grant.role == Role::Admin) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether finished meetings have vouched for every key that a witness could have on its chain.
+    pub(crate) fn are_all_witnesses_vouched_for(&self) -> Result<bool, NoAnswer> {
+        let kept = self.kept()?;
+        for agreement in self.agreements.iter().filter(|it| it.is_exhaustive && self.suspects.is_empty()) {
+            if self.covers_all_witnesses(agreement, &kept)? && self.is_valid(agreement)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The trusted keys on its witnesses' chains for which no complete meeting with another witness has vouched.
     pub(crate) fn find_suspects(&self, exempt: &[Key]) -> Result<Vec<Key>, NoAnswer> {
         let keys = self.agreements.iter().flat_map(|agreement| self.unvouched_by(agreement).copied());
         let (kept, mut suspects) = (self.kept()?, Vec::new());
         'keys: for key in keys.unique().filter(|key| !exempt.contains(key)) {
-            for other in self.others_than(&key).filter(|other| other.covers(&kept)) {
-                if self.has_shown_key(other, &key)? && self.stands(other)? {
+            for other in self.others_than(&key) {
+                if self.covers_all_witnesses(other, &kept)?
+                    && self.has_shown_key(other, &key)?
+                    && self.stands(other)?
+                {
                     continue 'keys;
                 }
             }

@@ -3,6 +3,8 @@
 //! Until it has caught up it answers nothing, and is no witness. So it is enough to look just before that, when little is
 //! still missing.
 
+use std::sync::atomic::Ordering;
+
 use super::Ledger;
 use super::gap::Cause;
 use crate::store::{Result, RosterName, Subtree, View};
@@ -17,6 +19,11 @@ impl Ledger {
         self.stamps().mark_caught_up(self.store(), trust.view(), unconfirmed_keys)?;
         self.store().note_rosters_checked();
         Ok(())
+    }
+
+    /// Whether each roster that the store has lost, and that could decide an answer, is awaited or has come back.
+    pub(crate) fn awaits_all_forgotten_rosters(&self) -> bool {
+        self.store().is_caught_up() && self.had_all_names.load(Ordering::Relaxed)
     }
 
     /// Checks a store that has just been opened or rewritten. It may have caught up elsewhere, and then have replaced
@@ -36,7 +43,12 @@ impl Ledger {
     /// Returns whether a disk has taken the list, if it had to.
     fn await_forgotten_rosters(&self, trust: &Trust) -> Result<bool> {
         let view = trust.view();
-        let Some(held) = self.store().rosters_to_check(view)? else { return Ok(true) };
+        let held = self.store().rosters_to_check(view)?;
+        if !self.store().is_caught_up() {
+            let has_all = held.as_ref().is_some_and(|held| !held.may_have_lost_unnamed);
+            self.had_all_names.store(has_all, Ordering::Relaxed);
+        }
+        let Some(held) = held else { return Ok(true) };
         // Each signer's highest roster that would decide now, and those that would decide if a higher one were out of
         // force.
         let (mut deciding, mut spare) = (Vec::new(), Vec::new());

@@ -127,6 +127,7 @@ impl Conclusions {
             let mut full_at_witness = exchange.full_at_peer();
             let is_held = |full: &Subtree| address::below(full).iter().all(|span| progress.covers(span));
             full_at_witness.retain(|full| store.keep().is_some() || !is_held(full));
+            let [skipped, skipped_revocations] = exchange.full_only_at_peer(host);
             findings.agreement = (!spans.is_empty()).then(|| Agreement {
                 meeting: self.meeting,
                 witness: exchange.peer().clone(),
@@ -146,7 +147,8 @@ impl Conclusions {
                 lacked_by_witness: exchange.lacked_by_peer.clone().unwrap_or_default(),
                 heads: exchange.heads().covered(host, &exchange.full_at_peer()),
                 witness_keep: exchange.peers_keep().cloned(),
-                skipped: exchange.full_only_at_peer(host),
+                skipped,
+                skipped_revocations,
                 only_unvouched: if has_swapped_unattached { progress.only_unvouched() } else { Vec::new() },
             });
         }

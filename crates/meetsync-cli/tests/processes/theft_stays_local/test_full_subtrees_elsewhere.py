@@ -43,9 +43,12 @@ class FullSubtreesElsewhere(ProcessTest):
     def test_control_with_none_a_restart_costs_one_meeting(self):
         self.assert_a_restart_costs_one_meeting(0)
 
-    @known_issue(2605, "unconfirmed")
     def test_one_does_not_make_a_restart_count_as_a_boot(self):
         self.assert_a_restart_costs_one_meeting(1)
+
+    @known_issue(2605, "unconfirmed")
+    def test_nor_do_seventeen(self):
+        self.assert_a_restart_costs_one_meeting(17)
 
 
 if __name__ == "__main__":

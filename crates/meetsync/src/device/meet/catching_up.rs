@@ -90,9 +90,12 @@ impl Device {
         if self.store().is_confirmed() {
             return Ok(());
         }
-        // A witness is not an independent witness for a subtree whose facts it has not handed back.
+        // A witness is not an independent witness for a subtree whose facts it has not handed back. Rosters do not
+        // count if the device awaits each one that it has lost.
+        let has_rosters = self.0.ledger.awaits_all_forgotten_rosters();
+        let skipped = if has_rosters { &agreement.skipped_revocations } else { &agreement.skipped };
         let witness: Subtree =
-            unvouched.iter().chain(&agreement.skipped).chain(agreement.sources()).copied().unique().collect();
+            unvouched.iter().chain(skipped).chain(agreement.sources()).copied().unique().collect();
         let remembers = self.0.ledger.stamps().remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         let own_root = self.own_root(trust)?;
@@ -198,9 +201,8 @@ impl Device {
 
     /// Ends the wait for independent witnesses on this mount, once complete meetings have vouched for every key.
     pub(super) fn note_independent_witness(&self) {
-        let is_all_vouched_for = |context: AnswerContext| {
-            context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
-        };
+        let is_all_vouched_for =
+            |context: AnswerContext| context.are_all_witnesses_vouched_for().unwrap_or(false);
         if !self.0.ledger.stamps().is_vouched_for() && self.answer_context().is_ok_and(is_all_vouched_for) {
             self.0.ledger.stamps().mark_vouched_for(self.store());
         }

@@ -72,7 +72,6 @@ fn nor_one_that_has_lost_its_second_copy_too() {
 }
 
 #[test]
-#[should_panic(expected = "it stays unconfirmed")] // Known issue: bug 3151.
 fn nor_does_a_team() {
     assert_confirmed_beside_a_flood(Allowances { team_bytes: 1, ..Allowances::default() }, true);
 }
@@ -143,5 +142,22 @@ fn a_device_doubts_no_subtree_that_is_full_on_itself_but_a_wider_one_that_is_lef
         net.meet(&net.device(&net.teams[0][5], &news), &wiped, 30.0);
         net.meet(&net.device(&net.teams[23][5], &news), &wiped, 30.0);
         assert!(wiped.status().unwrap().confirmed);
+    }
+}
+
+#[test]
+fn a_full_team_stays_in_doubt_if_the_names_of_its_rosters_are_lost_too() {
+    for (how, is_confirmed) in [(Restore::Wipe, true), (Restore::WipeWithNames, false)] {
+        let net = Network::new();
+        let (admin, theft) = (&net.teams[2][0], (&net.teams[3][0], &net.teams[3][5]));
+        let (wiped, _folder) = from_a_backup(&net, &net.teams[9][4], theft, how);
+        give(&wiped, &net.enroll(admin, Role::Device).chain);
+        let held = [net.enroll(admin, Role::Device).enrollment()];
+        for team in [15, 19, 23] {
+            let allowances = Allowances { team_bytes: 1, ..Allowances::default() };
+            let witness = net.device_with(&net.teams[team][4], &held, Settings { allowances, ..settings() });
+            net.meet(&witness, &wiped, 30.0).assert_both(Outcome::Partial);
+        }
+        assert_eq!(wiped.status().unwrap().confirmed, is_confirmed);
     }
 }
