@@ -1,9 +1,13 @@
 # Bug 12557: a wait about a key that the simulator cannot explain
 
-Status: open (cost). In 2 of 500 new seeds of the simulator, a device refused a question about a key as `fact_awaited`, and the judge found no cause for that. No answer was wrong. Long runs of the simulator fail for it.
+Status: fixed in the judge. The product was right.
+
+In 2 of 500 new seeds of the simulator, a device refused a question about a key as `fact_awaited`, and the judge found no cause for that.
 
 **Found by** seeds 127000000 to 127000499, on the code that ended the work on speed. The two are 127000174 and 127000300. None of 200 seeds with `--partial` failed.
 
-**Cause.** Not traced, and probably bred by the new waits in full subtrees. In the first seed the device's list of awaited facts had been damaged. It then awaits revocations in every subtree that may have been full, and the judge was not taught that rule. The second seed's cause is unknown, so the product may be wrong there.
+**Cause.** In both seeds the device had lost its list of awaited facts, and then awaits revocations in every subtree that may have been full ([bug 11913](bug-11913-awaited-revocations-are-lost-with-their-list.md)). A debugger showed that rule at work in each. In the first the file was cut short. In the second its reads failed again and again at a start while other files could be read, which counts as damage. The judge had not been taught the rule.
 
-**Test.** `a_wait_after_a_damaged_list_has_a_cause` is marked.
+**Fix.** The judge allows that refusal only after harm to that file, or a start on a disk that fails. The named key's subtree must have been raised, have declined a fact, or have used three quarters of its least allowance.
+
+**Test.** `a_wait_after_a_damaged_list_has_a_cause` runs both seeds. The first no longer reaches the case, since the meetings' bytes have changed. The second fails with the old judge.
