@@ -1,6 +1,6 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
-Status: open (wrong yes). **Hundreds of revocations inside a flood.** Each device limits the room that one key and the keys below it may take. Suppose that a flood has used up that room on two devices, and that one sponsor there has over 256 revoked keys. The device that lacks those revocations then gets only some of them. It refuses the other keys for a time, but trusts them afterwards if no peer has brought their revocations. The same can happen with over 64 such sponsors, or after a full disk. After you raise an allowance or free the disk, let the device meet a peer that has the revocations.
+Status: open (wrong yes). **Thousands of revocations inside a flood.** Each device limits the room that one key and the keys below it may take. Where a flood has used up that room, a device still fetches a peer's revocations, and keeps or remembers them. It misses some if the peer runs release 0.3.0 or has over 4,096 revoked keys there below several sponsors, if over 64 sponsors there have revoked keys that find no room, or after a full disk. It then refuses the new keys there for a time, but trusts them afterwards if no peer has brought their revocations. After you raise an allowance or free the disk, let the device meet a peer that has the revocations.
 
 **Found by:** the search for bugs at `d65c0dc`, before any fix.
 
@@ -146,3 +146,12 @@ The one that fails is `a_wait_that_lasts_stops_no_key_that_is_not_revoked`. It c
 The marked test has a link without a limit, so that argument does not cover it. It does show that the marked test, if it had subkeys, and the 20 KB for a *first* meeting cannot both hold.
 
 **What a fix needs.** A list of keys in place of marks, as a new optional message, so that the device asks only for those that it neither holds nor awaits by a lasting name. Those must be sent last, and the search must not count as surveying, since the wait covers it. Each piece of junk would then cross once, and the test of junk would have to allow that once.
+
+## The unnamed revocations are fetched
+
+**Narrowed from 256 keys to 4,096.** [The decision](../decisions/searching-for-keys.md) has the rule, the options and the costs. The side without room now has the peer list the keys in each unnamed subtree, and fetches those that are new to it. Each becomes a quiet revocation or a lasting wait, by the rules above.
+
+**Tests.** `nor_if_a_full_carrier_has_too_many_to_name` has lost its mark, and is otherwise unchanged. `key_search.rs` has several sponsors, a thief's 5,000 beside honest keys, and a search that is cut.
+
+**Left.** A search that is cut leaves the wait that ends by time, and so a yes one period after the raise. That is forced, since [a liar gives the same word](#why-the-wait-still-ends-by-time). What it has fetched stays, and the next search begins at another place.
+The other cases are not forced at these sizes: a peer of release 0.3.0, over 4,096 listed keys in a meeting, and over 64 sponsors with verified revocations that have no place. The last is marked, as `nor_does_any_of_more_sponsors_than_the_list_has_places_for`.

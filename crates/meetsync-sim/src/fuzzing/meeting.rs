@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::meeting::wire::{
-    BelowMessage, Channel, HeldMessage, List, Message, NewsMessage, RemovalsMessage, RunMessage, ShortDigest,
-    SponsorDigest, StreamMessage,
+    BelowMessage, Channel, Fingerprints, HeldMessage, List, Message, NewsMessage, RemovalsMessage,
+    RunMessage, ShortDigest, SponsorDigest, StreamMessage,
 };
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
@@ -135,6 +135,7 @@ fn rare_messages() -> Vec<Message> {
             lacks,
             under,
             Message::OwnRevocations(List(own.into())),
+            Message::Unnamed(List(vec![Fingerprints { salted: [[7; 16]; 2], version: [7; 16] }])),
             Message::Cut(List(vec![Default::default()])),
         ])
         .chain(

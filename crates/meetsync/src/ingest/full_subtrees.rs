@@ -86,15 +86,16 @@ impl Ledger {
                 since,
             });
         }
-        let mut kept = Vec::new();
+        let (mut kept, mut former) = (Vec::new(), Vec::new());
         for one in all.into_iter().sorted_by_key(|one| (one.subtree.len(), one.since, one.subtree.clone())) {
-            if kept.len() < view.caps().watched_subtrees
-                && view.first_revoked(&one.subtree)?.is_none()
-                && self.options.allowances.level(&view, &one.subtree)?.is_nearly_full()
-            {
-                kept.push(one);
+            if kept.len() < view.caps().watched_subtrees && view.first_revoked(&one.subtree)?.is_none() {
+                let is_nearly_full = self.options.allowances.level(&view, &one.subtree)?.is_nearly_full();
+                if is_nearly_full { kept.push(one) } else { former.push(one) }
             }
         }
+        // Those that have got room since may still lack revocations.
+        kept.extend(former);
+        kept.truncate(view.caps().watched_subtrees);
         let is_same = kept.iter().map(|one| &one.subtree).eq(before.iter().map(|one| &one.subtree));
         if is_same { Ok(()) } else { self.store().set_watched(kept) }
     }

@@ -14,7 +14,7 @@ use super::Ledger;
 use super::allowance::{AllowanceUse, Allowances, StoreVersion, version_of};
 use super::large_children::LargeChildren;
 use crate::fact::limits::{MAX_FACT_BYTES, USUAL_REVOCATION_BYTES};
-use crate::store::{Result, Subtree, Topic, View};
+use crate::store::{Result, Subtree, Topic, View, Watched};
 use crate::trust::LogPoint;
 
 const MAX_COST: u64 = (MAX_FACT_BYTES + USUAL_REVOCATION_BYTES) as u64;
@@ -144,9 +144,15 @@ impl Ledger {
 
     /// The widest live subtrees that are full, or may have been so before they got room.
     pub(super) fn maybe_once_full(&self, view: &View) -> Result<Vec<Subtree>> {
-        self.widest_below(view, &Subtree::default(), |it| {
-            self.options.allowances.may_have_been_full(view, it)
-        })
+        let may_have_been_full = |it: &Subtree| self.options.allowances.may_have_been_full(view, it);
+        let mut all = self.widest_below(view, &Subtree::default(), may_have_been_full)?;
+        // The settings, a compaction and a growing store make room without any other trace.
+        for Watched { subtree, .. } in self.store().watched() {
+            if !all.iter().any(|wider| wider.holds(&subtree)) && view.first_revoked(&subtree)?.is_none() {
+                all.push(subtree);
+            }
+        }
+        Ok(all)
     }
 
     /// The widest live subtrees below `top` that are large enough to fill some allowance, and pass `test`.

@@ -48,6 +48,7 @@ enum Class {
 
 impl Tier {
     pub const ALL: [Self; 4] = [Self::RevokedMembers, Self::Members, Self::RevokedSubkeys, Self::Rest];
+    pub const MARKERS: [Self; 2] = [Self::RevokedMembers, Self::RevokedSubkeys];
 
     /// The tier in which an address or a bound lies.
     pub fn of(address: &[u8]) -> Self {

@@ -1,7 +1,7 @@
 //! Keeps the list of awaited facts in a file on both disks. The [gap](crate::ingest::gap) stands in for what no disk has
 //! taken, and for a list that cannot be read.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +92,8 @@ pub(in crate::ingest) struct AwaitedFacts {
     pub(super) saved: Mutex<Arc<List>>,
     /// The uptime at the start, until the list has been reviewed. Held while the list is changed and saved.
     pub(super) started: Mutex<Option<Duration>>,
+    /// The latest searches in which a peer has [shown](super::reports) all its revoked keys in a full subtree.
+    pub(super) shown: Mutex<VecDeque<FactId>>,
     /// The uptime at which to write the list again, if a disk has not taken it.
     save_at: Mutex<Option<Duration>>,
 }
@@ -114,6 +116,7 @@ impl AwaitedFacts {
             list: list.clone().into(),
             saved: list.into(),
             started: Some(options.clock.uptime()).into(),
+            shown: Mutex::default(),
             save_at: None.into(),
         });
         if is_lost {

@@ -8,12 +8,11 @@ use crate::ingest::gap::Cause;
 use crate::store::{Result, View};
 
 impl Awaited {
-    /// Whether it rests on a peer's word or stands for a lost list, and its subtree is cut off from above. Such an entry stays for its period, since
-    /// the revocation of a leaver crosses ahead of her successor's enrollments.
+    /// Whether it is verified, rests on a peer's word or stands for a lost list, and its subtree is cut off from above. Such
+    /// an entry stays for a period, since the revocation of a leaver crosses ahead of her successor's enrollments.
     pub(crate) fn may_be_handed_over(&self, view: &View) -> Result<bool> {
-        let (Cause::HeldBackBy(_) | Cause::LostList, Some(top), true) =
-            (self.cause, self.chain.last(), self.is_of_revocations())
-        else {
+        let may_stay = matches!(self.cause, Cause::HeldBackBy(_) | Cause::LostList) || self.is_lasting();
+        let Some(top) = self.chain.last().filter(|_| may_stay && self.is_of_revocations()) else {
             return Ok(false);
         };
         Ok(view.first_revoked(&self.chain)?.is_some() && !view.is_revoked(top)?)

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::{Awaited, Class, Evidence, Kind, List, Room, SAMPLE_FACTS};
+use super::{Awaited, Class, Evidence, Ground, Kind, List, Room, SAMPLE_FACTS};
 use crate::store::{Subtree, busiest_subtree, in_fair_order};
 
 impl List {
@@ -42,6 +42,7 @@ impl List {
                 {
                     names.extend(more);
                 }
+                all[at].ground.add(fact.ground);
                 all[at].is_sample |= fact.is_sample;
                 if all[at].declined_in.0.is_empty()
                     || (all[at].declined_in.1 == 0 && !fact.declined_in.0.is_empty())
@@ -79,21 +80,16 @@ impl List {
 
     /// Replaces the entries for revocations in `subtree` by a single one, since dropping an entry would bring back a
     /// yes. The new entry has a time limit, since it may stop answers for the keys of sponsors that have revoked
-    /// nobody.
+    /// nobody. So the entries that have none stay if that leaves room, or a liar's reports could end them.
     fn widen_revocations(&mut self, subtree: Subtree) {
-        let mut places = Vec::new();
-        self.facts.retain(|fact| match fact.kind {
-            Kind::Revocations { since, .. } if subtree.holds(&fact.chain) => {
-                places.push(since);
-                false
-            }
-            _ => true,
-        });
-        self.facts.push(Awaited::revocations(
-            subtree,
-            places.into_iter().min().unwrap_or(0),
-            None,
-            Evidence::Passing,
-        ));
+        let is_inside = |fact: &Awaited| fact.is_of_revocations() && subtree.holds(&fact.chain);
+        let do_lasting_stay =
+            self.facts.iter().filter(|fact| is_inside(fact) && !fact.is_lasting()).count() > 1;
+        let is_replaced = |fact: &mut Awaited| is_inside(fact) && !(do_lasting_stay && fact.is_lasting());
+        let replaced = self.facts.extract_if(.., is_replaced).collect_vec();
+        let since = replaced.iter().filter_map(Awaited::since).min().unwrap_or(0);
+        let has_proofs = replaced.iter().any(|it| it.is_lasting() || it.ground == Ground::TooManySponsors);
+        let ground = if has_proofs { Ground::TooManySponsors } else { Ground::Unknown };
+        self.facts.push(Awaited { ground, ..Awaited::revocations(subtree, since, None, Evidence::Passing) });
     }
 }

@@ -44,12 +44,14 @@ impl Ledger {
                 && !full.iter().any(|subtree| subtree.holds(&fact.chain))
                 && is_signer_full.get(&fact.chain) != Some(&true)
                 && !self.may_get_back(view, fact)?;
-            let is_timed = has_room || fact.class() == Class::CalledFull;
-            let waited =
-                is_timed.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
-            if !self.is_missing(view, fact)? && !fact.may_be_handed_over(view)? {
+            let is_missing = self.is_missing(view, fact)?;
+            if !is_missing && !fact.may_be_handed_over(view)? {
                 continue;
             }
+            let is_timed =
+                has_room || fact.class() == Class::CalledFull || (fact.is_lasting() && !is_missing);
+            let waited =
+                is_timed.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
             let is_over = fact.is_quiet() || waited.is_some_and(|waited| waited >= fact.lasts(period));
             let mut fact = Awaited { waited, ..fact.clone() };
             if let Kind::Revocations { since, names } = &mut fact.kind {

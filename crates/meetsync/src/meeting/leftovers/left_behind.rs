@@ -5,8 +5,8 @@
 //! holds there: it names the key, or says that it has more below some sponsor than it names.
 //!
 //! The side without room awaits whatever it cannot show that it has. It also asks for those keys, since it has some
-//! room for their revocations alone. A side that has room only asks for the named keys, and searches for the others
-//! (`marker_search`).
+//! room for their revocations alone, and it searches for the keys that are not named (`key_search`). A side that has room
+//! only asks for the named keys, and searches for the other markers (`marker_search`).
 //!
 //! The sender leaves out the subkeys that a partial peer does not keep. The peer could not do that itself, since it may
 //! lack their sponsors.
@@ -20,14 +20,18 @@ use crate::ingest::{Evidence, MAX_NAMED_KEYS, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::keeps::Keeps;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
+use crate::meeting::transfer::called_revoked::marker_fingerprint;
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{self, Spans, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
+use crate::store::sums::{Digest, Sum};
 use crate::store::{self, Position, Subtree, SubtreeSet, View, busiest_subtree, in_fair_order};
 
 /// Its number on the wire.
 pub const NUMBER: u8 = 66;
+/// That of the optional message with the fingerprints of its unnamed subtrees.
+pub const FINGERPRINTS_NUMBER: u8 = 95;
 /// The most subtrees in each of its lists.
 pub const MAX_PARTS: usize = 16;
 /// The most that a side sends in a meeting: one for each subtree that either knows to be full, or its peer has declined in.
@@ -42,6 +46,25 @@ pub struct RevokedIn {
     pub named: List<(Subtree, List<ShortId>)>,
     /// The subtrees that hold the sponsors of all the others.
     pub unnamed: List<Subtree>,
+}
+
+/// Stands for the sender's markers in an unnamed subtree.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fingerprints {
+    /// One for each tier, with the meeting's salt.
+    pub salted: [[u8; 16]; 2],
+    /// The same in each of the sender's meetings, for as long as those markers are.
+    pub version: [u8; 16],
+}
+
+/// What an account calls for.
+pub struct Leads {
+    /// The keys to ask for.
+    pub wanted: Vec<ShortId>,
+    /// The unnamed subtrees in which this side has room.
+    pub with_room: Vec<Subtree>,
+    /// Those in which it has none, each with its version and its spans of markers that differ. The peer can list their keys.
+    pub without_room: Vec<(Subtree, [u8; 16], Vec<Span>)>,
 }
 
 #[derive(Default)]
@@ -96,46 +119,68 @@ impl LeftBehind {
         full.all_at_peer().chain(here).find(is_due).filter(|_| may_tell)
     }
 
-    /// The next account that is due.
+    /// The next account that is due. A peer that `searches` says when it has finished with one.
     pub fn tell(
         &mut self,
         host: &Host,
         full: &FullSubtrees,
         left_out: &[Subtree],
         keeps: &Keeps,
+        searches: bool,
     ) -> Result<Option<RevokedIn>> {
         let Some(subtree) = self.untold(full, left_out) else { return Ok(None) };
         let account = RevokedIn::of(&host.view()?, subtree, &*keeps.kept_by_peer(host)?)?;
         self.sent += u8::from(!account.is_empty());
-        if full.all_at_peer().contains(subtree) {
+        let may_be_asked = if full.all_at_peer().contains(subtree) {
             self.told_full.push(subtree.clone());
+            searches && !account.unnamed.0.is_empty()
         } else {
             self.told_with_room.push(subtree.clone());
-            self.awaited = if account.is_empty() { self.awaited } else { Some(self.sent) };
-        }
+            !account.is_empty()
+        };
+        self.awaited = if may_be_asked { Some(self.sent) } else { self.awaited };
         Ok(Some(account))
     }
 
-    /// Returns the keys to ask for, and the subtrees to search.
+    /// `fingerprints` are those of the unnamed subtrees, if the peer has sent any.
     pub fn hear(
         &mut self,
         host: &Host,
-        peer: &Subtree,
+        (peer, salt): (&Subtree, &[u8; 32]),
         RevokedIn { named, unnamed }: RevokedIn,
-    ) -> Result<(Vec<ShortId>, Vec<Subtree>)> {
+        fingerprints: &[Fingerprints],
+    ) -> Result<Leads> {
         self.heard += 1;
         if self.heard > MAX_ACCOUNTS {
             return Err(Failure::Protocol("it names too many revoked keys"));
         }
         let (without_room, with_room): (Vec<_>, Vec<_>) =
             named.0.into_iter().partition(|(subtree, _)| self.was_full.holds(subtree));
-        let (unnamed, to_search): (Vec<_>, Vec<_>) =
-            unnamed.0.into_iter().partition(|subtree| self.was_full.holds(subtree));
+        let (lasting, mut awaited) = (host.ledger.unwanted_revocations().lasting, Vec::new());
+        let mut leads = Leads { wanted: Vec::new(), with_room: Vec::new(), without_room: Vec::new() };
+        for (place, subtree) in unnamed.0.into_iter().enumerate() {
+            if !self.was_full.holds(&subtree) {
+                leads.with_room.push(subtree);
+                continue;
+            }
+            let theirs = fingerprints.get(place);
+            let is_known = theirs.is_some_and(|it| host.ledger.has_shown(peer, &subtree, &it.version));
+            let differs = |(tier, span): &(usize, Span)| {
+                let own = || host.view().and_then(|view| marker_fingerprint(&view, salt, span)).ok();
+                lasting.gaps(span).next().is_some() && theirs.is_none_or(|it| own() != Some(it.salted[*tier]))
+            };
+            let spans = Tier::MARKERS.map(|tier| tier.subtree(&subtree)).into_iter().enumerate();
+            let differing = spans.filter(|it| !is_known && differs(it)).map(|(_, span)| span).collect_vec();
+            if !differing.is_empty() {
+                awaited.push((subtree.clone(), None));
+            }
+            leads.without_room.extend(theirs.map(|it| (subtree, it.version, differing)));
+        }
         // A read that fails must not lose the note.
         let unplaced = keys_to_fetch(host, &without_room);
         let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
         host.ledger.await_revocations(
-            unnamed.into_iter().map(|subtree| (subtree, None)).chain(named),
+            awaited.into_iter().chain(named),
             Evidence::Passing,
             peer.last().copied(),
         );
@@ -144,13 +189,26 @@ impl LeftBehind {
         for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {
             wanted.extend(view.revoking_any(&key)?.next().is_none().then_some(key));
         }
-        Ok((wanted, to_search))
+        Ok(Leads { wanted, ..leads })
     }
 }
 
 impl RevokedIn {
     pub fn is_empty(&self) -> bool {
         self.named.0.is_empty() && self.unnamed.0.is_empty()
+    }
+
+    pub fn fingerprints(&self, view: &View, salt: &[u8; 32]) -> store::Result<List<Fingerprints>> {
+        let of_subtree = |subtree| {
+            let [members, subkeys] =
+                Tier::MARKERS.map(|tier| view.sum(&tier.subtree(subtree), &Digest::default()));
+            let mut digests = [members?, subkeys?];
+            let salted = digests.each_ref().map(|digest| digest.fingerprint(salt));
+            let [all, subkeys] = &mut digests;
+            all.add(subkeys);
+            Ok(Fingerprints { salted, version: all.fingerprint(&[0; 32]) })
+        };
+        self.unnamed.0.iter().map(of_subtree).collect()
     }
 
     /// The names are shared down the tree, so a thief's crowd leaves only its own subtree unnamed.

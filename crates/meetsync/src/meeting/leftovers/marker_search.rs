@@ -14,16 +14,19 @@ use crate::fair_queue::{FairQueue, Schedulable};
 use crate::meeting::codec::{Bound, List, ShortId, WireSpan, short};
 use crate::meeting::limits::{MAX_PARTS, USUAL_PARTS};
 use crate::meeting::message::Step;
+use crate::meeting::transfer::called_revoked::{marker_fingerprint, names};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Address, Span, Spans, Tier};
-use crate::store::sums::{Counts, Digest};
+use crate::store::sums::Counts;
 use crate::store::{self, Item, Subtree, SubtreeSet, View};
 
 /// Its number on the wire.
 pub const NUMBER: u8 = 68;
 /// The most markers that are listed, or wanted, at once.
 const MAX_LISTED: usize = 256;
+/// The most keys that are listed at once.
+pub const MAX_LISTED_KEYS: usize = 512;
 /// The most questions that are open at once. All that their lists can call for fits the peer's queue.
 pub const MAX_QUESTIONS: usize = 16;
 
@@ -39,6 +42,11 @@ pub enum MarkerMessage {
     Want(List<ShortId>),
     /// The sender has asked for all that it wants of this many accounts, counted from the first.
     Through(u8),
+    /// Which keys the receiver's markers in this span have. Only a peer that has sent the fingerprints of its unnamed
+    /// subtrees is asked that.
+    AskKeys(WireSpan),
+    /// The first bytes of these.
+    Keys(List<ShortId>),
 }
 
 /// The side that has room.
@@ -86,11 +94,16 @@ impl MarkerSearch {
         }
     }
 
-    pub fn add(&mut self, subtree: &Subtree) {
-        [Tier::RevokedMembers, Tier::RevokedSubkeys].iter().for_each(|tier| self.push(tier.subtree(subtree)));
+    /// One that keeps so many questions open from the start.
+    pub fn with_window(salt: &[u8; 32], window: usize, caps: &Caps) -> Self {
+        Self { window, ..Self::new(salt, window, caps) }
     }
 
-    fn push(&mut self, span: Span) {
+    pub fn add(&mut self, subtree: &Subtree) {
+        Tier::MARKERS.iter().for_each(|tier| self.push(tier.subtree(subtree)));
+    }
+
+    pub fn push(&mut self, span: Span) {
         let (chain, Span { start, end }) = (address::subtree_around(&span), span);
         let turn = prefix(blake3::keyed_hash(&self.salt, &start).as_bytes());
         self.queue.push(Step::Rest, &chain, QueuedSpan { tier: Tier::of(&start), turn, start, end });
@@ -104,6 +117,10 @@ impl MarkerSearch {
         self.asked.is_empty() && self.queue.len() == 0
     }
 
+    pub fn is_asking(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let bounds: usize = self.queue.iter().map(|span| span.start.len() + span.end.len()).sum();
         self.queue.memory_bytes() + bounds + bytes_of(&self.asked)
@@ -111,22 +128,35 @@ impl MarkerSearch {
 
     /// The next question, if the window has room. Where this side has become `full`, the peer accounts anew instead.
     pub fn next(&mut self, full: &SubtreeSet) -> Option<MarkerMessage> {
+        let with_room = |span: &Span| (!full.holds(&address::subtree_around(span))).then(|| span.clone());
+        let span = self.next_span(|span| Vec::from_iter(with_room(span)))?;
+        Some(MarkerMessage::Ask(WireSpan::of(&span)))
+    }
+
+    /// The span of the next question, if the window has room. Of each queued span, only its `parts` are asked about.
+    pub fn next_span(&mut self, mut parts: impl FnMut(&Span) -> Vec<Span>) -> Option<Span> {
         while self.asked.len() < self.window {
             let (flow, QueuedSpan { start, end, .. }) = self.queue.pop(|_| true)?;
-            let span = start..end;
-            if !full.holds(&address::subtree_around(&span)) {
+            let mut parts = parts(&(start..end));
+            if let Some(span) = parts.pop() {
                 self.queue.charge(&flow, 1 << 10);
+                parts.into_iter().for_each(|part| self.push(part));
                 self.asked.push_back(span.clone());
                 self.has_just_wanted = false;
-                return Some(MarkerMessage::Ask(WireSpan::of(&span)));
+                return Some(span);
             }
         }
         None
     }
 
+    /// The span of the question that has just been answered.
+    pub fn take_answered(&mut self) -> Result<Span> {
+        self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)
+    }
+
     /// Returns those that this side lacks.
     pub fn hear_list(&mut self, view: &View, listed: &[ShortId]) -> Result<Vec<ShortId>> {
-        let Span { start, .. } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
+        let Span { start, .. } = self.take_answered()?;
         let mut lacked = Vec::new();
         for mark in few(listed)? {
             lacked.extend(view.items_named(mark)?.is_empty().then_some(*mark));
@@ -146,7 +176,7 @@ impl MarkerSearch {
 
     pub fn hear_parts(&mut self, view: &View, parts: &[(Bound, [u8; 16])]) -> Result<()> {
         const UNFIT: Failure = Failure::Protocol("its parts do not divide the span");
-        let Span { start: first, end: last } = self.asked.pop_front().ok_or(Failure::OUT_OF_TURN)?;
+        let Span { start: first, end: last } = self.take_answered()?;
         let mut start = first.clone();
         if !(2..=MAX_PARTS).contains(&parts.len()) {
             return Err(UNFIT);
@@ -154,7 +184,7 @@ impl MarkerSearch {
         for (end, theirs) in parts {
             let end = Some(end.resolve(&start)?).filter(|end| *end <= last).ok_or(UNFIT)?;
             let part = std::mem::replace(&mut start, end.clone())..end;
-            if view.sum(&part, &Digest::default())?.fingerprint(&self.salt) != *theirs {
+            if marker_fingerprint(view, &self.salt, &part)? != *theirs {
                 self.push(part);
             }
         }
@@ -172,37 +202,51 @@ pub fn few(marks: &[ShortId]) -> Result<&[ShortId]> {
     if marks.len() <= MAX_LISTED { Ok(marks) } else { Err(Failure::Protocol("it lists too many marks")) }
 }
 
-/// What the side that is full says to [`MarkerMessage::Ask`]. It lists only the markers that are `kept` by the asker.
-pub fn answer(view: &View, span: &Span, salt: &[u8; 32], kept: &Spans) -> store::Result<MarkerMessage> {
-    if !kept.overlaps(span) {
-        return Ok(MarkerMessage::Listed(List::default()));
-    }
-    let count = |span: &Span| view.sum(span, &Counts::default()).map(|counts| counts.count as usize);
+/// What a question is to be answered with.
+#[derive(Clone, Copy)]
+pub enum Listing {
+    Markers,
+    Keys,
+}
+
+/// The answer to a question about `span`. It lists only what is `kept` by the asker.
+pub fn answer(
+    view: &View,
+    (span, listing): &(Span, Listing),
+    salt: &[u8; 32],
+    kept: &Spans,
+) -> store::Result<MarkerMessage> {
     let listed = |marks: Vec<Item>| {
         let marks = marks.iter().filter(|mark| kept.contains(&mark.address));
-        MarkerMessage::Listed(marks.map(|mark| short(&mark.id)).collect())
+        Ok(match listing {
+            Listing::Markers => MarkerMessage::Listed(marks.map(|mark| short(&mark.id)).collect()),
+            Listing::Keys => MarkerMessage::Keys(List(names(view, marks)?)),
+        })
     };
-    let is_short = count(span)? <= MAX_LISTED;
-    if is_short && let Some(marks) = view.items_cheaply(span, MAX_LISTED)? {
-        return Ok(listed(marks));
+    if !kept.overlaps(span) {
+        return listed(Vec::new());
+    }
+    let most = if let Listing::Keys = listing { MAX_LISTED_KEYS } else { MAX_LISTED };
+    let count = |span: &Span| view.sum(span, &Counts::default()).map(|counts| counts.count as usize);
+    let is_short = count(span)? <= most;
+    if is_short && let Some(marks) = view.items_cheaply(span, most)? {
+        return listed(marks);
     }
     let mut parts: Vec<Span> = Vec::new();
     for end in view.cuts(span, USUAL_PARTS)?.into_iter().chain([span.end.clone()]) {
         let start = parts.last().map_or(span.start.clone(), |last| last.end.clone());
         match parts.last_mut() {
             // Each part may cost a round trip, so small ones are joined.
-            Some(last) if !is_short && count(&(last.start.clone()..end.clone()))? <= MAX_LISTED => {
-                last.end = end
-            }
+            Some(last) if !is_short && count(&(last.start.clone()..end.clone()))? <= most => last.end = end,
             _ => parts.push(start..end),
         }
     }
     if parts.len() < 2 {
-        return Ok(listed(view.items(span, MAX_LISTED)?));
+        return listed(view.items(span, most)?);
     }
-    let described = parts.iter().map(|part| {
-        Ok((Bound::after(&part.start, &part.end), view.sum(part, &Digest::default())?.fingerprint(salt)))
-    });
+    let described = parts
+        .iter()
+        .map(|part| Ok((Bound::after(&part.start, &part.end), marker_fingerprint(view, salt, part)?)));
     Ok(MarkerMessage::Parts(described.collect::<store::Result<_>>()?))
 }
 

@@ -13,6 +13,7 @@
 pub(super) mod accounts;
 pub(super) mod cross_check;
 mod full_disk;
+mod key_search;
 pub(super) mod left_behind;
 pub(super) mod marker_search;
 pub(super) mod probe;

@@ -30,7 +30,6 @@ pub const NUMBER: u8 = 79;
 pub const NAMES: usize = 256;
 pub const DIGESTS: usize = 8;
 const SPONSORS: usize = 512;
-const TIERS: [Tier; 2] = [Tier::RevokedMembers, Tier::RevokedSubkeys];
 
 /// Stands for all the revoked keys of one tier that one sponsor has enrolled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,7 +48,7 @@ impl SponsorDigest {
     }
 
     fn span(&self) -> Span {
-        TIERS[usize::from(self.are_subkeys)].own(&self.sponsor)
+        Tier::MARKERS[usize::from(self.are_subkeys)].own(&self.sponsor)
     }
 
     /// Whether the sponsor really has the chain that the peer gives it.
@@ -65,7 +64,7 @@ impl SponsorDigest {
     }
 }
 
-pub(super) fn marker_fingerprint(view: &View, salt: &[u8; 32], span: &Span) -> store::Result<[u8; 16]> {
+pub fn marker_fingerprint(view: &View, salt: &[u8; 32], span: &Span) -> store::Result<[u8; 16]> {
     Ok(view.sum(span, &Digest::default())?.fingerprint(salt))
 }
 
@@ -162,7 +161,8 @@ fn naming(keys: Vec<ShortId>) -> Option<Message> {
     (!keys.is_empty()).then_some(Message::News(NewsMessage::RevokedBelow(List(keys))))
 }
 
-fn names<'a>(view: &View, marks: impl IntoIterator<Item = &'a Item>) -> store::Result<Vec<ShortId>> {
+/// The first bytes of the keys of `marks`.
+pub fn names<'a>(view: &View, marks: impl IntoIterator<Item = &'a Item>) -> store::Result<Vec<ShortId>> {
     let mut keys = Vec::new();
     for mark in marks {
         keys.extend(view.read(mark.at)?.fact.subject().map(|key| prefix(&key.0)));
@@ -227,7 +227,7 @@ impl Heard {
     /// Only those count whose sponsor is the `peer`, or is enrolled below it.
     pub fn note_digests(&mut self, host: &Host, peer: &Subtree, digests: Vec<SponsorDigest>) -> Result<()> {
         self.digest_count += digests.len();
-        if self.digest_count > TIERS.len() * DIGESTS {
+        if self.digest_count > Tier::MARKERS.len() * DIGESTS {
             return Err(Failure::OUT_OF_TURN);
         }
         for digest in digests.into_iter().filter(|it| peer.last().is_some_and(|own| it.sponsor.contains(own)))

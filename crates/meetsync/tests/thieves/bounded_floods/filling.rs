@@ -130,6 +130,11 @@ fn junk_that_was_declined_is_not_sent_again() {
             dock(&holder, &victim);
             victim
         });
+        // Each revocation crosses once, since its key may get room later. A few keys still fit, so all are listed once more.
+        for most in [600 * 400, 20_000].into_iter().filter(|_| revokes) {
+            let bytes = net.meet(&victims[0], &victims[1], 3.0).bytes;
+            assert!(bytes < most, "{bytes} bytes");
+        }
         for round in 0..4 {
             wait_a_day(&net);
             let work = net.filler_in(1..TEAMS, 30);

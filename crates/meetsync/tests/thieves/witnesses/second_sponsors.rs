@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meetsync::fact::{Body, Bulletin, Fact, Role};
 use meetsync::meeting::wire::{List, Message, RevokedIn};
+use meetsync::store::Subtree;
 use meetsync::{Allowances, Device, Error, Settings, Side, Staleness};
 use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network, scope};
@@ -67,6 +68,15 @@ impl Scene {
         dock(&self.gate, &device(&self.net, &self.net.teams[23][4], &Vec::from_iter(known)));
     }
 
+    /// `peer` says that it has too many revoked keys in these subtrees to name, and shows none.
+    fn hear_of_too_many_in(&self, peer: &Member, subtrees: &[Subtree]) {
+        let account = |unnamed| Message::RevokedIn(RevokedIn { named: List::default(), unnamed });
+        self.hear([self.net.sign(self.admin(), Body::Unknown { kind: 200, bytes: vec![0; 30_000] })]);
+        let mut call = Call::new(peer, Side::Listener, &self.gate);
+        let accounts = subtrees.chunks(16).map(|some| account(List(some.to_vec())));
+        call.say([raw(&self.admin().subkeys(4))]).listen().say(Vec::from_iter(accounts));
+    }
+
     fn hear_of(&self, keys: &[Member], sponsor: &Member) {
         self.hear(keys.iter().map(|key| self.net.enroll_again(sponsor, key, Role::Device).enrollment()));
     }
@@ -99,13 +109,11 @@ fn nor_once_the_leaver_is_revoked() {
     keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
 }
 
-#[test]
-fn that_wait_takes_in_a_handover_which_comes_later_and_ends_after_a_period() {
-    let scene = Scene::new();
-    let (net, (keys, groups)) = (&scene.net, scene.revoked(Role::Device, 600));
-    scene.hear(groups.concat());
-    let leaver = [net.revoke(&net.root, &net.coordinators[0])];
-    scene.hear([&leaver[..], &[net.revoke(&net.root, &scene.deputy)]].concat());
+/// Both sponsors of the team's admin are revoked, and only then does a successor take her and the `keys` over. Returns a
+/// new key of hers.
+fn hand_over_late(scene: &Scene, keys: &[Member]) -> Member {
+    let net = &scene.net;
+    scene.hear([&net.coordinators[0], &scene.deputy].map(|leaver| net.revoke(&net.root, leaver)));
     let successor = net.admin(&net.root, "r0");
     let admin = net.enroll_again(&successor, scene.admin(), Role::Admin);
     let new = net.enroll(&admin, Role::Device);
@@ -114,13 +122,47 @@ fn that_wait_takes_in_a_handover_which_comes_later_and_ends_after_a_period() {
     scene.hear(chain.into_iter().chain(copies));
     keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
     assert!(says_yes(&scene.gate, &admin) && !says_yes(&scene.gate, &new));
-    net.clock.advance(settings().stale_after);
+    new
+}
+
+#[test]
+fn a_wait_on_a_peers_word_takes_in_a_handover_which_comes_later_and_ends_after_a_period() {
+    let scene = Scene::new();
+    scene.hear_of_too_many_in(&scene.net.teams[23][4], &[subtree_of(scene.admin())]);
+    let new = hand_over_late(&scene, &scene.revoked(Role::Device, 600).0);
+    scene.net.clock.advance(settings().stale_after);
     scene.hear([]);
     assert!(says_yes(&scene.gate, &new));
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 12452.
+fn so_does_a_wait_for_verified_revocations_which_lasts() {
+    let scene = Scene::new();
+    let (keys, groups) = scene.revoked(Role::Device, 600);
+    scene.hear(groups.concat());
+    hand_over_late(&scene, &keys);
+    scene.net.clock.advance(settings().stale_after);
+    scene.hear([]);
+    keys.iter().for_each(|key| assert_no_yes(&scene.gate, key));
+}
+
+#[test]
+fn a_liars_many_reports_end_no_wait_for_verified_revocations() {
+    let scene = Scene::new();
+    let (net, keys) = (&scene.net, scene.verified_and_dropped(Role::Device, 300));
+    let chains = Vec::from_iter((0..80).map(|_| subtree_of(&net.enroll(scene.admin(), Role::Device))));
+    scene.hear_of_too_many_in(&net.teams[9][3], &chains);
+    let raise = net.coordinators[0].amend_on(1 << 20, scene.admin(), |terms| terms.allowance_mb = 50);
+    give(&scene.gate, &[raise.enrollment()]);
+    for _ in 0..2 {
+        scene.hear(keys.iter().map(Member::enrollment));
+        net.clock.advance(settings().stale_after);
+    }
+    scene.hear([]);
+    scene.assert_no_yes_for(&keys);
+}
+
+#[test]
 fn nor_if_the_carrier_is_retired_too() {
     let scene = Scene::new();
     let (net, (keys, groups)) = (&scene.net, scene.revoked(Role::Device, 600));
@@ -136,11 +178,7 @@ fn nor_if_the_carrier_is_retired_too() {
 fn a_stolen_leavers_false_account_ends_with_her() {
     let scene = Scene::new();
     let (net, thief) = (&scene.net, &scene.net.coordinators[0]);
-    let account = RevokedIn { named: List::default(), unnamed: List(vec![subtree_of(scene.admin())]) };
-    scene.hear([net.sign(scene.admin(), Body::Unknown { kind: 200, bytes: vec![0; 30_000] })]);
-    let mut call = Call::new(thief, Side::Listener, &scene.gate);
-    call.say([raw(&scene.admin().subkeys(4))]).listen().say([Message::RevokedIn(account)]);
-    drop(call);
+    scene.hear_of_too_many_in(thief, &[subtree_of(scene.admin())]);
     let new = net.enroll(&scene.admin_again, Role::Device);
     scene.hear([new.enrollment()]);
     assert!(!says_yes(&scene.gate, &new));

@@ -155,7 +155,11 @@ fn a_device_that_fills_up_meanwhile_stays_within_its_allowance_and_awaits_the_re
         give(&west, &[net.enroll(admin, Role::Device).enrollment()]);
         meet_for(&net, order([&west, &carrier]), 60_000).assert_both(Outcome::Partial);
         // An enrollment takes over 300 bytes of an allowance.
-        assert!((1..TEAM_BYTES / 2 / 300).contains(&held(&west, &keys)), "{}", held(&west, &keys));
+        let view = west.ledger().store().view().unwrap();
+        let enrolled = keys.iter().filter(|key| view.get(&key.enrollment().id()).unwrap().is_some()).count();
+        assert!((1..TEAM_BYTES / 2 / 300).contains(&enrolled), "{enrolled}");
+        // The team's room for revocations alone.
+        assert!(held(&west, &keys) <= enrolled + 512);
         give(&west, &[raise(&net.coordinators[0], admin)]);
         west.hear(&[tablets, enrollments(&keys)].concat());
         assert_eq!(trusted(&west, &keys), 0);

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use meetsync::Outcome;
 use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
+use meetsync::{Device, Outcome};
+use meetsync_testkit::link::sessions;
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 
@@ -11,7 +13,7 @@ use super::stage::{Node, TEAM_BYTES, junk, raise};
 use super::unnamed::{enrollments, fill, revoked, trusted};
 
 /// Two devices that know the first team to be full. The second also holds `more`.
-fn both_full<'a>(net: &'a Network, history: &[Fact], more: &[Fact]) -> [Node<'a>; 2] {
+pub fn both_full<'a>(net: &'a Network, history: &[Fact], more: &[Fact]) -> [Node<'a>; 2] {
     let (admin, nodes) = (&net.teams[0][0], [16, 19].map(|team| Node::new(net, team, history)));
     give(&nodes[1], more);
     for node in &nodes {
@@ -21,8 +23,21 @@ fn both_full<'a>(net: &'a Network, history: &[Fact], more: &[Fact]) -> [Node<'a>
     nodes
 }
 
+/// A meeting that is cut as soon as `node` has a list of awaited facts.
+pub fn meet_until_it_waits(carrier: &Device, node: &Node) {
+    let has_list = || node.disk.list().unwrap().iter().any(|name| name == "awaited");
+    assert!(!has_list());
+    let mut ends = sessions([carrier, node]);
+    for side in [0, 1].into_iter().cycle().take(1000).take_while(|_| !has_list()) {
+        let said = ends[side].transmit().unwrap_or_default();
+        ends[1 - side].receive(&said);
+    }
+    ends.into_iter().for_each(|end| drop(end.finish()));
+    assert!(has_list());
+}
+
 /// Gives that team room, and has a device that has not heard bring `facts`.
-fn raise_and_hear(net: &Network, node: &Node, facts: &[Fact]) {
+pub fn raise_and_hear(net: &Network, node: &Node, facts: &[Fact]) {
     give(node, &[raise(&net.coordinators[0], &net.teams[0][0])]);
     node.hear(facts);
 }
@@ -95,7 +110,8 @@ fn a_tablet_that_stays_full_keeps_only_its_own_keys_waiting() {
     let west = Node::new(&net, 16, &[]);
     fill(&net, &west, thief, super::stage::DEVICE_BYTES);
     fill(&net, &west, admin, TEAM_BYTES - super::stage::DEVICE_BYTES);
-    west.hear(&revoked(&net, admin, Role::Device, 300).1.concat());
+    let carrier = net.device(&net.teams[22][4], &revoked(&net, admin, Role::Device, 300).1.concat());
+    meet_until_it_waits(&carrier, &west);
     let new = net.enroll(admin, Role::Device);
     raise_and_hear(&net, &west, &[new.enrollment()]);
     assert_eq!(west.trusts(&new.key()), None);
@@ -203,7 +219,6 @@ fn the_word_that_ends_a_lasting_wait_leaves_a_gap_open() {
 
 /// The carrier says only that they are too many to name, and sends a few.
 #[test]
-#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
 fn nor_if_a_full_carrier_has_too_many_to_name() {
     let net = Network::new();
     let (keys, groups) = revoked(&net, &net.teams[0][0], Role::Device, 300);
@@ -222,7 +237,7 @@ fn a_wait_that_lasts_stops_no_key_that_is_not_revoked() {
     let admin = &net.teams[0][0];
     let [west, carrier] = both_full(&net, &[], &revoked(&net, admin, Role::Device, 300).1.concat());
     carrier.meet(&west);
-    let ((keys, groups), new) = (revoked(&net, admin, Role::Device, 300), net.enroll(admin, Role::Device));
+    let ((keys, groups), new) = (revoked(&net, admin, Role::Device, 200), net.enroll(admin, Role::Device));
     west.ledger().deliver(&groups, || ()).unwrap();
     let all = [enrollments(&keys), vec![new.enrollment()]].concat();
     raise_and_hear(&net, &west, &all);

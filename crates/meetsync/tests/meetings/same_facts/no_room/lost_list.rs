@@ -102,7 +102,6 @@ fn the_wait_ends_with_a_period_or_the_declaration() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 12450.
 fn nor_if_the_settings_have_made_room() {
     let net = Network::new();
     let (depot, keys) = lacking(&net, Loss::Damaged);
@@ -116,4 +115,14 @@ fn nor_if_the_settings_have_made_room() {
         keys.iter().all(|it| !matches!(depot.is_trusted(&it.key()), Ok(true))),
         "a yes for a revoked key"
     );
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 12450.
+fn nor_a_period_later() {
+    let net = Network::new();
+    let (depot, keys) = after(&net, Loss::Damaged);
+    net.clock.advance(settings().stale_after);
+    depot.hear(&[]);
+    assert!(keys.iter().all(|it| depot.trusts(&it.key()) != Some(true)), "a yes for a revoked key");
 }

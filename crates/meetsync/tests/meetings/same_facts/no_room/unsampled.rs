@@ -181,7 +181,6 @@ fn a_thief_who_has_brought_the_sample_stops_only_her_own_teams() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks nothing")] // Known issue: bug 11111.
 fn revocations_that_it_has_held_all_along_stop_no_new_key_after_a_raise() {
     let net = Network::new();
     let (team, admin) = (&net.teams[0], &net.teams[0][0]);

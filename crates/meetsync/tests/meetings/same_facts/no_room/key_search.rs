@@ -1,0 +1,89 @@
+//! A device without room fetches the revocations that a peer's account leaves unnamed.
+
+use std::time::Duration;
+
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
+
+use super::left_behind::{both_full, meet_until_it_waits, raise_and_hear};
+use super::stage::{Node, raise};
+use super::unnamed::{enrollments, revoked, trusted};
+
+/// So many revoked subkeys of each of the first team's first `tablets`.
+fn subkeys(net: &Network, tablets: usize, each: usize) -> (Vec<Member>, Vec<Fact>) {
+    let of_tablet = |tablet| revoked(net, tablet, Role::Subkey, each);
+    let (keys, groups): (Vec<_>, Vec<_>) = net.teams[0][1..=tablets].iter().map(of_tablet).unzip();
+    (keys.concat(), groups.concat().concat())
+}
+
+fn trusted_a_period_later(net: &Network, node: &Node, keys: &[Member]) -> usize {
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    node.hear(&enrollments(keys));
+    trusted(node, keys)
+}
+
+#[test]
+fn no_key_of_several_sponsors_gets_a_yes_and_their_new_keys_do_not_wait() {
+    for each in [60, 150] {
+        both_ways(|order| {
+            let net = Network::new();
+            let (keys, facts) = subkeys(&net, 5, each);
+            let [mut west, carrier] = both_full(&net, &[], &facts);
+            let [dialer, listener] = order([&west, &carrier]);
+            net.meet(dialer, listener, 60.0);
+            west.restart();
+            let new = Vec::from_iter(net.teams[0][1..6].iter().map(|it| net.enroll(it, Role::Subkey)));
+            raise_and_hear(&net, &west, &[&keys[..], &new].map(enrollments).concat());
+            assert_eq!((trusted(&west, &keys), trusted(&west, &new)), (0, 5), "{each} each");
+            assert_eq!(trusted_a_period_later(&net, &west, &keys), 0);
+        });
+    }
+}
+
+#[test]
+fn a_thiefs_thousands_hide_no_honest_key_and_cross_only_once() {
+    let net = Network::new();
+    let (keys, honest) = subkeys(&net, 2, 200);
+    let (puppets, flood) = revoked(&net, &net.teams[0][5], Role::Subkey, 5000);
+    let [west, carrier] = both_full(&net, &[], &[honest, flood.concat()].concat());
+    let bytes = [(); 3].map(|()| net.meet(&carrier, &west, 60.0).bytes);
+    assert!(bytes[1..].iter().all(|later| *later < 20_000), "{bytes:?}");
+    let all = [&keys[..], &puppets[..100]].concat();
+    raise_and_hear(&net, &west, &enrollments(&all));
+    assert_eq!(trusted_a_period_later(&net, &west, &all), 0);
+}
+
+#[test]
+fn a_cut_search_leaves_the_wait_and_another_peers_finished_one_does_not_end_it() {
+    let net = Network::new();
+    let [(keys, facts), (others, more)] = [(); 2].map(|()| subkeys(&net, 5, 60));
+    let ([west, carrier], other) = (both_full(&net, &[], &facts), net.device(&net.teams[22][4], &more));
+    meet_until_it_waits(&carrier, &west);
+    net.meet(&other, &west, 60.0);
+    let (all, new) = ([keys, others].concat(), [net.enroll(&net.teams[0][1], Role::Subkey)]);
+    raise_and_hear(&net, &west, &[&all[..], &new].map(enrollments).concat());
+    assert_eq!((trusted(&west, &all), trusted(&west, &new)), (0, 0));
+
+    // With room, it can agree with that carrier on those markers.
+    west.meet(&net.device(&net.teams[19][4], &facts));
+    assert_eq!((trusted(&west, &all), trusted(&west, &new)), (0, 1));
+}
+
+#[test]
+#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
+fn nor_does_any_of_more_sponsors_than_the_list_has_places_for() {
+    let net = Network::new();
+    let tablets = Vec::from_iter((0..100).map(|_| net.enroll(&net.teams[0][0], Role::Device)));
+    let (keys, groups): (Vec<_>, Vec<_>) =
+        tablets.iter().map(|it| revoked(&net, it, Role::Subkey, 20)).unzip();
+    let [west, carrier] = both_full(&net, &enrollments(&tablets), &groups.concat().concat());
+    net.meet(&carrier, &west, 60.0);
+    let keys = keys.concat();
+    give(&west, &[raise(&net.root, &net.coordinators[0])]);
+    raise_and_hear(&net, &west, &[&tablets[..], &keys].map(enrollments).concat());
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.hear(&[&tablets[..], &keys].map(enrollments).concat());
+    assert_eq!(trusted(&west, &keys), 0, "the wait has ended");
+}
