@@ -152,7 +152,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
 | [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
 | [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | open (stall) |
-| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | open (wrong yes) |
+| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed. |
 | [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
 | [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
 | [150](bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
@@ -235,7 +235,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
-| [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
+| [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed, but for [bug 12802](bug-12802-decoys-that-arrive-first.md). |
 | [293](bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
 | [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | open (stall) |
 | [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
@@ -289,7 +289,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
 | [442](bug-442-a-full-carrier-of-an-earlier-release.md) | Revocations stay with a full carrier of an earlier release | ended: [such a peer gets no exchange](../decisions/older-peers.md) |
 | [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | open (stall) |
-| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief plants thousands of revocations | open (wrong yes) |
+| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief plants thousands of revocations | fixed. |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
@@ -608,7 +608,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2353](bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | open (wrong yes) |
 | [2354](bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open (stall) |
 | [2355](bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
-| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | open (wrong yes) |
+| [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | fixed. |
 | [2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
 | [2402](bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
 | [2403](bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
@@ -616,7 +616,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2451](bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
 | [2452](bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | open (stall) |
 | [2453](bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | fixed |
-| [2454](bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open (stall) |
+| [2454](bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | fixed. |
 | [2460](bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | fixed |
 | [2461](bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | fixed |
 | [2462](bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | fixed |
@@ -853,7 +853,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [6000](bug-6000-held-back-removals-are-passed-over.md) | A full disk passed over the removals that a peer had held back | fixed |
 | [6100](bug-6100-backups-on-ios.md) | On iOS the folders were in backups, and yet counted as never restored | fixed |
 | [6101](bug-6101-a-btrfs-rollback.md) | A Btrfs rollback went unnoticed | fixed |
-| [6200](bug-6200-a-large-team-makes-long-meetings.md) | A large team that was enrolled from above makes a partial device's meetings long | open (cost) |
+| [6200](bug-6200-a-large-team-makes-long-meetings.md) | A large team that was enrolled from above makes a partial device's meetings long | fixed. |
 | [6201](bug-6201-a-full-disk-refuses-every-key.md) | A full disk refused every key, with a cure that could not work | fixed |
 | [6202](bug-6202-a-kill-at-rest-on-a-full-disk.md) | On a full disk, a kill at rest stopped the answers | fixed |
 | [6203](bug-6203-an-export-on-an-overlay.md) | On an overlay, an export used up the reserve | fixed |
@@ -890,7 +890,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
 | [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
-| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
+| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md): see [the last section](#the-first-message). |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | fixed |
 | [7300](bug-7300-a-full-disk-makes-a-false-hole.md) | A full disk after a repair or a provisioning opened the gap | fixed |
 | [7301](bug-7301-the-status-misses-a-witnesss-gap.md) | The status misses a refusal that a witness's gap causes | fixed |
@@ -905,7 +905,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [8900](bug-8900-a-thief-makes-a-crowd-queue.md) | A thief can make a depot serve a crowd at one caller a second | open (stall) |
 | [8901](bug-8901-a-team-word-outlives-its-witnesss-later-word.md) | A team word outlived what its witness said later | fixed |
 | [8902](bug-8902-a-full-subtree-stops-teams-with-many-admins.md) | A subtree that is full at the witness stopped every team with over 256 admins | fixed |
-| [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | open (stall) |
+| [8903](bug-8903-a-phone-that-is-dialed-asks-span-by-span.md) | A partial phone that is dialed can spend its whole timeout on questions | fixed. |
 | [9000](bug-9000-a-partial-device-fetches-from-a-full-subtree.md) | A partial device fetches other scopes' revoked subkeys from a full subtree | fixed |
 | [9400](bug-9400-a-second-sketch-shares-the-link-with-a-push.md) | Beside a flood, the taker's second sketch shares the link with the revocations that it lacks | fixed. |
 | [9600](bug-9600-a-worker-drops-facts-and-answers-go-on.md) | A worker dropped facts unread, and old agreements went on answering | fixed |
@@ -921,8 +921,8 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [10403](bug-10403-a-meeting-with-a-busy-phone-leaves-admins-unsettled.md) | A meeting with a busy partial device leaves some admins' subtrees unsettled | open (stall) |
 | [10404](bug-10404-a-wiped-device-reads-much-in-an-idle-meeting.md) | A wiped device made 10,836 reads in a meeting that moved nothing | open (cost) |
 | [10800](bug-10800-heads-take-every-short-meeting.md) | Heads take every short meeting of a device that cannot answer yet | fixed before any release. A device that could not answer about all teams compared heads ahead of other facts in every meeting. If those were too short for that, it caught up far more slowly or not at all. |
-| [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost if it was never written | open (wrong yes) |
-| [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | open (stall) |
+| [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost with the manifest | fixed. |
+| [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | fixed. |
 | [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | open (cost) |
 | [10902](bug-10902-a-basis-depends-on-the-order.md) | The basis of an edit depended on the order in which a conflict had come | fixed. |
 | [10903](bug-10903-an-empty-file-of-roster-names.md) | A wipe before the first commit stopped the answers about teams | fixed. |
@@ -945,7 +945,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11016](bug-11016-phones-allow-where-only-the-depot-cannot-list.md) | A phone allows removed members where only the depot cannot list the teams | fixed. |
 | [11017](bug-11017-a-handover-that-comes-with-the-revocation.md) | A handover that comes with the revocation ends the wait for a whole witness | fixed. |
 | [11018](bug-11018-a-raised-region-stays-refused-for-a-period.md) | A raised region stays refused for a period | fixed. |
-| [11019](bug-11019-recipients-on-a-new-or-compacted-phone.md) | `recipients` refuses a kept team on a new or compacted phone | open (stall) |
+| [11019](bug-11019-recipients-on-a-new-or-compacted-phone.md) | `recipients` refuses a kept team on a new or compacted phone | fixed. |
 | [11020](bug-11020-a-deleted-ballast-grows-back-at-once.md) | A deleted ballast grows back into the last free block | fixed. |
 | [11021](bug-11021-a-thawed-disk-says-yes-before-the-revocation.md) | A device says yes at the thaw of its disk, before it has read the revocation | fixed. |
 | [11022](bug-11022-a-stand-in-marker-treats-an-admin-as-revoked.md) | A stand-in marker treats an honest admin as revoked | open (wrong answer) |
@@ -964,7 +964,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11108](bug-11108-a-wiped-phone-awaits-a-former-head.md) | A wiped phone waited for a roster that no meeting brings | fixed. |
 | [11109](bug-11109-false-words-after-a-wipe.md) | After a wipe, `fact_awaited` blamed a lack of room or damage | fixed. |
 | [11110](bug-11110-an-unnamed-removal-is-given-up.md) | A removal that the device cannot name is given up after a period | open (wrong yes) |
-| [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | open (stall) |
+| [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | fixed. |
 | [11200](bug-11200-a-second-folder-in-a-subvolume-misses-revocations.md) | A second folder in a Btrfs subvolume misses revocations and removals | fixed. |
 | [11201](bug-11201-a-snapshot-holds-the-room-for-revocations.md) | With one Btrfs snapshot a full disk takes no revocation, and a restart forgets them | fixed. |
 | [11202](bug-11202-a-sparse-restore-leaves-no-room.md) | After a sparse restore, a full disk loses revocations | fixed. |
@@ -1021,7 +1021,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11520](bug-11520-the-reticulum-adapter-dies-with-rnsd.md) | The Reticulum adapter died when `rnsd` restarted | fixed. |
 | [11521](bug-11521-a-meshtastic-node-drops-revocations.md) | A Meshtastic node dropped the revocations, and nothing said so | fixed. |
 | [11522](bug-11522-the-api-joins-no-pieces.md) | A client that drove a radio through the API never got a revocation that was sent in pieces | fixed. |
-| [11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) | A removal stays on a partial device that does not see the conflict above it | open (wrong yes) |
+| [11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) | A removal stays behind a partial device that does not see the conflict above it | open (wrong yes) |
 | [11700](bug-11700-the-guardians-revocation-cannot-be-finished.md) | The guardians' revocation could not be finished after a cancel or a reload | fixed. |
 | [11701](bug-11701-the-page-answers-for-the-device.md) | The console gave answers that the device refused | fixed. |
 | [11702](bug-11702-can-answer-for-a-team-without-a-roster.md) | A partial device said that it could answer for a team whose only admin was revoked | fixed. |
@@ -1042,14 +1042,14 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11808](bug-11808-a-report-is-forgotten-with-its-chain.md) | The report of a revoked key was forgotten once its chain was cut off | fixed. |
 | [11900](bug-11900-a-request-panics-without-a-thread.md) | A request to an idle daemon panics if no thread can be started | open (stall) |
 | [11901](bug-11901-an-audit-panics-without-a-thread.md) | An audit panics if no thread can be started | open (cost) |
-| [11902](bug-11902-a-phone-does-not-dial-for-a-removal.md) | A partial device does not dial its peers for another scope's removal | open (stall) |
+| [11902](bug-11902-a-phone-does-not-dial-for-a-removal.md) | A partial device does not dial its peers for another scope's removal | fixed. |
 | [11903](bug-11903-an-even-backlog-is-taken-for-a-flood.md) | An even backlog is taken for a flood, so history does not wait for the heads | open (stall) |
-| [11904](bug-11904-heads-start-again-at-the-first-page.md) | Heads start again at the first page in each meeting | open (stall) |
-| [11905](bug-11905-harmless-rosters-push-removals-off-the-list.md) | Rosters that drop nobody push real removals off the list of the latest | open (stall) |
-| [11906](bug-11906-a-team-in-conflict-waits-for-the-backlog.md) | A team whose highest version is in conflict waits for the whole backlog | open (stall) |
+| [11904](bug-11904-heads-start-again-at-the-first-page.md) | Heads start again at the first page in each meeting | fixed. |
+| [11905](bug-11905-harmless-rosters-push-removals-off-the-list.md) | Rosters that drop nobody push real removals off the list of the latest | fixed. |
+| [11906](bug-11906-a-team-in-conflict-waits-for-the-backlog.md) | A team whose highest version is in conflict waits for the whole backlog | fixed. |
 | [11907](bug-11907-turnover-makes-meetings-grow.md) | Ordinary turnover makes the cost of a meeting grow with the store | fixed. |
 | [11908](bug-11908-short-meetings-bring-little-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | open (stall) |
-| [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | open (stall) |
+| [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | fixed up to eight revocations for each of 1,000 teams. The rest is [bug 12801](bug-12801-turnover-beyond-one-fact.md). |
 | [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
 | [11911](bug-11911-full-thieves-cut-a-short-meeting.md) | Beside thieves who have filled their allowances, a few short meetings are cut | open (stall) |
 | [11912](bug-11912-a-sample-hides-a-held-back-removal.md) | A peer can hold back a removal from a full subtree unnoticed | fixed. |
@@ -1080,7 +1080,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12402](bug-12402-a-phone-gives-up-pages-and-goes-on-answering.md) | A phone gives up a peer's pages, and goes on answering there | fixed. |
 | [12450](bug-12450-a-lost-list-misses-a-subtree-that-has-room.md) | A lost list of awaited revocations, after a subtree has got room without a raise | open (wrong yes) |
 | [12451](bug-12451-a-held-back-removal-that-no-comparison-finds.md) | A held-back removal that the comparison of heads does not find | open (wrong yes) |
-| [12452](bug-12452-a-wait-ends-with-its-carrier.md) | After a handover, a wait for revocations ends if its carrier is gone too | open (wrong yes) |
+| [12452](bug-12452-a-wait-ends-with-its-carrier.md) | After a handover, a wait for revocations ends if its carrier is gone too | fixed. What is left is a part of [bug 3](bug-03-tight-disks-and-crowds.md). |
 | [12453](bug-12453-a-full-disk-pushes-out-a-declined-removal.md) | After a restart, a full disk pushed a declined removal out of the list without a trace | fixed. |
 | [12550](bug-12550-short-meetings-bring-nothing-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | fixed. |
 | [12551](bug-12551-a-false-alarm-after-a-second-folder-missed-revocations.md) | A false alarm after a second folder has missed revocations | fixed. |
@@ -1089,9 +1089,17 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12554](bug-12554-a-removal-two-levels-below-a-declined-admin.md) | A removal two levels below a declined admin leaves no trace | fixed. |
 | [12555](bug-12555-a-regions-wait-runs-out-while-a-team-is-full.md) | A region's wait runs out while one of its teams is still full | fixed. |
 | [12556](bug-12556-an-announcement-tries-every-long-revocation.md) | An announcement tries every revocation that is too long for it | fixed. |
-| [12557](bug-12557-a-wait-that-the-simulator-cannot-explain.md) | A wait about a key that the simulator cannot explain | open (cost) |
-| [12558](bug-12558-an-event-is-skipped-in-the-real-run.md) | The list of events skipped a fact | open (wrong answer) |
-| [12559](bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md) | A new device is only partly stale after its one witness is cut off | open (cost) |
+| [12557](bug-12557-a-wait-that-the-simulator-cannot-explain.md) | A wait about a key that the simulator cannot explain | fixed in the judge. The product was right. |
+| [12558](bug-12558-an-event-is-skipped-in-the-real-run.md) | The judge took a revocation that was told early for a skipped event | fixed. |
+| [12559](bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md) | The judge took a status that disowns the witness for an answer | fixed. |
+| [12600](bug-12600-an-old-revocation-stays-on-a-partial-carrier.md) | An old revocation of another scope's subkey can stay on a partial carrier | open (wrong yes) |
+| [12650](bug-12650-a-late-handover-ends-a-lasting-wait.md) | A late handover, or a liar, ended the wait for verified revocations | fixed. |
 | [12800](bug-12800-a-new-disk-forgets-a-removal.md) | A device with a new disk forgets a removal | limit C |
+| [12801](bug-12801-turnover-beyond-one-fact.md) | A region's turnover beyond one fact still overflows its bulletin | open (stall) |
+| [12802](bug-12802-decoys-that-arrive-first.md) | Decoys that arrive first hide a device's earlier key | open (wrong yes) |
+| [12803](bug-12803-a-conflict-in-the-backlog-is-not-flagged.md) | A conflict below the roster in force is not flagged until the backlog has crossed | open (wrong answer) |
+| [12900](bug-12900-enrollments-follow-without-their-rosters.md) | An admin followed a handover with her enrollments, but not her rosters | fixed. |
+| [12901](bug-12901-a-recovery-passes-over-a-cut-off-removal.md) | `handover recover` let a removed member in without asking | fixed. |
+| [12902](bug-12902-a-cut-meeting-ends-honest-logins.md) | After a provision, a cut meeting ended honest logins | fixed. |
 
 <!-- to here -->
