@@ -62,3 +62,11 @@ The limit holds for the library, not for the app: one that has saved the request
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## An attempt: every request signs its list
+
+That review proposed to sign the list of earlier keys in the request. A moved device does so already. What is missing is a newcomer's signature for an empty list, and a sponsor who refuses a request with neither. [The patch](bug-1015-demand-a-signed-list.patch) adds both to the library and the program.
+
+A request that has lost its list has the bytes of a newcomer's request of release 0.3.0, so a sponsor can only refuse both. With the patch the real program enrolled its own newcomer, and refused one of the real 0.3.0. Nine of the library's 175 tests of devices fail. The marked tests were not run with it: they enroll a bare consent, which the patch refuses, as it would for every app that does so today.
+
+It was rejected. A warning in place of the refusal would be no fix. It can be tried again once no supported release makes such requests.

@@ -31,3 +31,5 @@ Tests: `whoever_revokes_a_device_from_above_â€¦` and `so_does_its_sponsor_once_â
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+Its proposal, that every request sign its list of earlier keys, [was built for bug 1015](bug-1015-a-request-without-its-trail.md#an-attempt-every-request-signs-its-list). It refuses every newcomer of release 0.3.0, and was rejected.

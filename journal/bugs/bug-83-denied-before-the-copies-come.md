@@ -55,3 +55,13 @@ But 25 of the simulator's first 100 seeds fail, where none did. Twenty-one only 
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## A second attempt: a fact of retirement
+
+That review proposed a fact by which the revoker says that the leaver was retired in favour of a successor. [The patch](bug-83-a-fact-of-retirement.patch) reads a new kind of fact, and refuses about a cut-off key below such a leaver. It has no tool that signs one, and does not send the copies first.
+
+- A device that holds the fact and the revocation refuses, where it denied.
+- The marked test still fails. Its device gets the revocation alone, as it would from a datagram or a cut meeting, and a revocation must not wait for another fact.
+- A key that nobody took over is refused for good, also on the successor's own device after three meetings with the root. That includes a stolen tablet that was left out on purpose. No fact says that the last copy has been signed, since each admin below signs her own.
+
+So it trades a denial that ends for a refusal that does not, and both keep the key out. It was rejected.
