@@ -118,6 +118,6 @@ Any larger room leaves [the two histories](#what-is-left) as they are.
 
 `compact` had thrown away the proof that those revocations were paid for, so all of them fell into the room for strangers. It now keeps 8 bytes for each key whose enrollment it drops. Such a key counts as prepaid, its revocation uses no room, and [the cross-check](../decisions/cross-check.md) asks about it. A successor in a handover holds the old enrollments, so the cross-check covers it too.
 
-The tests are in `thieves/revocations_cross/carried/cross_check.rs`. While the list was not read back after a restart, `a_compaction_and_a_restart_leave_…` left 988 of 1,500 behind. The fix adds no refusal.
+The tests are in `thieves/revocations_cross/carried/cross_check.rs`. While the list was not read back after a restart, `a_compaction_and_a_restart_leave_…` left 988 of 1,500 behind. On real daemons with 3,000, release 0.3.0 left 1,976 behind in five complete meetings. Now the first brings all, also from a holder of 0.3.0, and the next takes 2,459 bytes. The fix adds no refusal.
 
 **What is left** is a device that has never held an enrollment of the key: one that joined after the fall, or was wiped, or was provisioned from the snapshot of a compacted store. With a thief's flood, some bound is forced there. Without one it is only the size of the rooms, and [turnover](../decisions/turnover.md) has why those were not enlarged. The three marked tests are of floods, and are unchanged.

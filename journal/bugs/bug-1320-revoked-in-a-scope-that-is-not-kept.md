@@ -65,3 +65,22 @@ Nothing more was built. The marked test is history 2 itself: its phone gets the 
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## Keeping every revoked subkey
+
+**Tried, and not kept** ([patch](bug-1320-keep-all-revoked-subkeys.patch)). A partial device took all of a whole peer's revoked subkeys in [the cross-check](../decisions/cross-check.md), with no room. The marked test then passes. These are from the patch's own measurement, of one phone that keeps a region.
+
+| with 24,960 revoked subkeys in other scopes | without | with |
+| --- | --- | --- |
+| first meeting with a depot | 31 KB | 5.7 MB |
+| its store | 68 KB | 7.3 MB |
+| a meeting after 80 more | 2.5 KB | 146 KB |
+| an idle meeting | 2.5 KB | 3.3 KB |
+
+Scaled to today's 250,000 that is 72 MB on the disk and 20 MB of memory, where a team's phone has 25 to 41 MB in all. With the 3 million of five years it is 870 MB, about what a whole store takes today. The 40 MB above were too low.
+
+It also has a hole. A phone holds no enrollment that has paid for those revocations, so any member that calls itself whole can fill its disk. Rooms by signer would close that, but a room for a team's honest years gives a thief the same.
+
+Names in place of revocations take 2 MB, and were not built. A phone cannot verify a name. A thief who sees a fresh enrollment first could name it, and so keep another team from using a new key. A phone could verify each revocation once and keep only its name, which saves the disk and not the 57 MB on the link. That is the next thing to try.
+
+So this case is **not forced**. It stays open for its cost. A device that must not have it needs no `keep`.

@@ -163,10 +163,12 @@ impl Keeps {
 
     fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
         let [kept_here, kept_by_peer] = self.spans(host)?;
+        let has_unkept = kept_here.as_ref().map(|kept| has_revoked_subkey_outside(host, kept)).transpose()?;
         progress.limit_to(kept_here, kept_by_peer);
         let (own, peers) = (self.own.as_ref(), self.peers.as_ref());
         progress.peer_lacks_scope = !Keep::covers(peers, own);
-        progress.each_lacks_scope = progress.peer_lacks_scope && !Keep::covers(own, peers);
+        progress.may_hide_revoked_subkeys =
+            (progress.peer_lacks_scope || has_unkept == Some(true)) && !Keep::covers(own, peers);
         Ok(())
     }
 
@@ -181,6 +183,22 @@ impl Keeps {
         self.is_final = is_final;
         Ok(())
     }
+}
+
+/// A store that once kept more may still have such a key's enrollment. Its revocation is then not unattached, and yet no
+/// sum shows it.
+fn has_revoked_subkey_outside(host: &Host, kept: &Spans) -> Result<bool> {
+    let (view, mut rest) = (host.view()?, address::Tier::RevokedSubkeys.span());
+    while let Some(marker) = view.items(&rest, 1)?.pop() {
+        rest.start = marker.address;
+        let gap = kept.gaps(&rest).next();
+        match gap {
+            Some(gap) if gap.start == rest.start => return Ok(true),
+            Some(gap) => rest.start = gap.start,
+            None => break,
+        }
+    }
+    Ok(false)
 }
 
 /// Whether this device is partial, and a peer of release 0.2.0 would take it to keep more than it does. A whole peer does

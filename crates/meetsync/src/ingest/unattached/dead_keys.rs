@@ -141,6 +141,28 @@ impl CheckedInVain {
     }
 }
 
+/// Lists them all. Only the first `in_order` are in the usual order, which takes ten times the memory.
+pub(super) fn list_all(view: &View, in_order: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
+    let mut dead = list(view, in_order, pause)?;
+    if std::mem::take(&mut dead.has_more) {
+        let (first, mut others) = (HashSet::<_>::from_iter(dead.unrevoked.iter().copied()), Vec::new());
+        let mut walk = OldestFirst::new(view, &fallen_subtrees(view, pause)?)?;
+        while let Some(key) = walk.next(&mut |_| Ok(true))? {
+            dead.read += 1;
+            if dead.read % MOST_READ == 0 {
+                pause();
+            }
+            if !(first.contains(&start(key)) || view.is_revoked(&key)? || view.is_enrolled(&key)?) {
+                others.push(start(key));
+            }
+        }
+        dead.unrevoked.extend(others.into_iter().sorted_unstable().dedup());
+        // The revoked ones have been listed only as far as the first.
+        dead.revoked = None;
+    }
+    Ok(dead)
+}
+
 /// Lists up to `most` unrevoked dead keys. A longer list begins with the same keys.
 pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
     let (fallen, mut revoked, mut read) = (fallen_subtrees(view, pause)?, BTreeSet::new(), 0);

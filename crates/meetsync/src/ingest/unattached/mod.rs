@@ -27,6 +27,7 @@ mod vain_rounds;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -65,6 +66,7 @@ pub(super) struct UnattachedCache {
     file: CacheFile,
     in_vain: VainInquiries,
     checked: CheckedInVain,
+    listing_all_dead: Mutex<()>,
     dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
     subkeys: Mutex<Option<Arc<RevokedSubkeys>>>,
     all_subkeys: Mutex<Option<(LogPoint, Subkeys)>>,
@@ -100,6 +102,26 @@ impl Ledger {
 
     /// At least the first `least` dead keys. Calls `pause` between pieces of the work, with no lock held.
     pub(crate) fn dead_keys(&self, least: usize, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
+        self.kept_dead_keys_or(least, |view| dead_keys::list(view, least, pause))
+    }
+
+    /// All of them, of which the first `in_order` are as above. A thief decides how long that takes, so one meeting lists
+    /// them while the others wait. No agreement may depend on this.
+    pub(crate) fn all_dead_keys(&self, in_order: usize, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
+        let _alone = loop {
+            match self.unattached.listing_all_dead.try_lock_for(Duration::from_millis(1)) {
+                Some(guard) => break guard,
+                None => pause(),
+            }
+        };
+        self.kept_dead_keys_or(usize::MAX, |view| dead_keys::list_all(view, in_order, pause))
+    }
+
+    fn kept_dead_keys_or(
+        &self,
+        least: usize,
+        list: impl FnOnce(&View) -> Result<DeadKeys>,
+    ) -> Result<Arc<DeadKeys>> {
         let kept =
             self.unattached.dead.lock().clone().filter(|(_, dead)| {
                 !dead.has_more || dead.unrevoked.len() >= least.saturating_add(dead.moved)
@@ -108,7 +130,7 @@ impl Ledger {
         // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
         let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view).ok().flatten()) {
             Some(dead) => dead,
-            None => dead_keys::list(&view, least, pause)?.into(),
+            None => list(&view)?.into(),
         };
         *self.unattached.dead.lock() = Some((LogPoint::of(&view), dead.clone()));
         Ok(dead)

@@ -21,7 +21,7 @@ use crate::meeting::{Failure, Host, Result};
 
 /// How many dead keys are listed at first. Only an inquiry that has found something gets beyond those, and only then
 /// are the others listed.
-const FIRST_LISTED: usize = INQUIRIES_IN_VAIN * KEYS_IN_INQUIRY;
+pub const FIRST_LISTED: usize = INQUIRIES_IN_VAIN * KEYS_IN_INQUIRY;
 const MOST_LISTED: usize = MAX_INQUIRIES * KEYS_IN_INQUIRY;
 
 /// Two keys may have the same hint, which wastes one name. The hint is salted, so a thief cannot aim for that.

@@ -326,3 +326,35 @@ fn many_such_notices_cross_a_few_in_each_meeting() {
     assert_eq!(left.next(), Some(40 - 16));
     assert!(left.any(|left| left == 0));
 }
+
+/// A phone has kept a whole region for its size, and no longer does.
+#[test]
+fn a_revocation_of_a_subkey_that_a_phone_once_kept_is_passed_on() {
+    for is_peer_whole in [true, false] {
+        both_ways(|order| {
+            let (net, disk) =
+                (Network::new(), std::sync::Arc::new(meetsync::platform::MemoryDisk::default()));
+            let (owner, sponsor) = (&net.teams[0][1], &net.teams[3][1]);
+            let (stolen, team) = (net.enroll(sponsor, Role::Subkey), keeping(&["r0/t0"]));
+            let wide = Settings { caps: Caps { kept_keys: 0, ..team.caps }, ..team.clone() };
+            let depot = net.device_with(
+                &net.root,
+                &[stolen.enrollment()],
+                Settings { caps: wide.caps, ..settings() },
+            );
+            let platform = meetsync::Platform { disk: disk.clone(), ..net.platform() };
+            reconcile([&Device::join(platform, owner.identity(), wide).unwrap(), &depot]);
+
+            let (phone, depot) =
+                (net.restart(disk, owner, team), net.device(&net.root, &[stolen.enrollment()]));
+            assert_eq!(count_held(&phone, &[stolen.enrollment()]), 1);
+            let peer = if is_peer_whole { depot } else { caught_up(&net, &net.teams[3][2], &["r0"], &depot) };
+            reconcile([&phone, &peer]);
+            give(&phone, &[net.revoke(sponsor, &stolen)]);
+            let (enrolled, later) = replaced(&net, owner, 100, 0);
+            give(&phone, &[enrolled, later].concat());
+            reconcile(order([&phone, &peer]));
+            assert!(is_revoked(&peer, &stolen), "{is_peer_whole}");
+        });
+    }
+}

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use super::{Fetching, UnattachedSwap};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::leftovers::cross_check::{Asker, CheckMessage, Holder, Keys, Set};
+use crate::meeting::leftovers::unattached_inquiry::FIRST_LISTED;
 use crate::meeting::message::UnattachedMessage;
 use crate::meeting::{Failure, Host, Result, Side};
 
@@ -57,7 +58,11 @@ impl UnattachedSwap {
         if !self.check.is_peer_able || self.check.holder.is_some() {
             return Ok(None);
         }
-        let subkeys = if self.names_subkeys { host.ledger.subkeys()?.revoked } else { Keys::default() };
+        let subkeys = if self.names_subkeys && self.is_peer_partial {
+            host.ledger.subkeys()?.revoked
+        } else {
+            Keys::default()
+        };
         let are_subkeys_named = subkeys.iter().all(|key| self.subkeys.keys.contains(key));
         let holder = self.check.holder.insert(Holder::new([
             if are_subkeys_named { Keys::default() } else { subkeys },
@@ -160,7 +165,9 @@ impl UnattachedSwap {
         // With a whole device, the live keys are reconciled by their markers.
         let subkeys = (store.keep().is_some() && self.is_peer_partial).then(|| host.ledger.subkeys());
         let subkeys = subkeys.transpose()?.unwrap_or_default();
-        let dead = (set != Set::Subkeys).then(|| host.dead_keys(usize::MAX)).transpose()?;
+        let dead = (set != Set::Subkeys)
+            .then(|| host.ledger.all_dead_keys(FIRST_LISTED, &host.pause()))
+            .transpose()?;
         let dropped = store.dropped_keys()?;
         let is_unattached =
             |key: &ShortId| [&offer.keys, &offer.withheld].iter().any(|set| set.binary_search(key).is_ok());

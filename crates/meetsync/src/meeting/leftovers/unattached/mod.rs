@@ -577,8 +577,9 @@ impl UnattachedSwap {
         self.offer = host.offered_unattached()?;
         let is_checked = self.check.is_peer_able && self.early != Early::Announced;
         if self.names_subkeys {
-            // Release 0.2.0 asks for all that are named. A cross-check finds them in fewer bytes than pages do.
-            let room = if self.may_page_subkeys && !is_checked { MAX_UNATTACHED_PAGES } else { 0 };
+            // Release 0.2.0 asks for all that are named. A partial peer's cross-check takes fewer bytes than pages do.
+            let are_paged = self.may_page_subkeys && !(is_checked && self.is_peer_partial);
+            let room = if are_paged { MAX_UNATTACHED_PAGES } else { 0 };
             self.subkeys = host.ledger.revoked_subkeys(
                 room.saturating_sub(self.offer.chosen.len()),
                 &self.salt,

@@ -115,9 +115,13 @@ fn damage_to_the_list_of_dropped_keys_costs_only_one_block() {
 
 /// A cut-off tablet has left the revocations of 500 keys with the holder, which has room for 64.
 fn planted(net: &Network) -> (Fallen, Device) {
-    let fallen = Fallen::new(net, 500);
+    planted_with(net, 500)
+}
+
+fn planted_with(net: &Network, count: usize) -> (Fallen, Device) {
+    let fallen = Fallen::new(net, count);
     let holder = device(net, &net.teams[0][3], &fallen.history);
-    let (caller, enrollments) = (&net.teams[1][1], &fallen.history[..500]);
+    let (caller, enrollments) = (&net.teams[1][1], &fallen.history[..count]);
     for some in fallen.revocations.chunks(100) {
         dock(&device(net, caller, &[enrollments, some].concat()), &holder);
     }
@@ -144,6 +148,21 @@ fn what_a_cut_off_caller_has_left_reaches_the_peers_that_know_the_keys_and_stays
             assert_no_yes_once_enrolled_again(&net, &next, &fallen.keys[400]);
         });
     }
+}
+
+#[test]
+fn a_device_catches_up_and_answers_long_before_it_has_them_all() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (fallen, holder) = planted_with(&net, 3000);
+        let peer = net.new_device(&net.teams[0][4]);
+        give(&peer, &[net.enrollments(), fallen.history.clone()].concat());
+        assert!(!peer.status().unwrap().caught_up);
+        let [dialer, listener] = order([&holder, &peer]);
+        net.meet(dialer, listener, 4.0).assert_both(Outcome::Cut);
+        assert!((1000..2900).contains(&fallen.left_behind(&peer)), "{}", fallen.left_behind(&peer));
+        assert!(peer.status().unwrap().caught_up && says_yes(&peer, &net.teams[2][1]));
+    });
 }
 
 #[test]
