@@ -1,11 +1,11 @@
 # Bug 11901: an audit panics if no thread can be started
 
-Status: open (cost). If the system has no thread to spare, an audit fails with "this is a bug", and does not name the reason. The daemon survives. Raise the limit on threads, and audit again.
+Status: fixed.
 
-**Found by** an independent check of the store, on real daemons of release 0.3.0.
+**Found by** an independent check of the store, on real daemons of release 0.3.0. The audit failed with "this is a bug".
 
-**Cause.** `side_by_side` in the audit of `meetsync-admin` calls `scope.spawn`, which panics on failure. By reading, the program has such calls in `commands/mod.rs`, `commands/batch/revoking.rs` and `picture.rs` too.
+**Cause.** `side_by_side` in the audit called `scope.spawn`, which panics on failure. So did the progress bar, the writing of papers, and the reader of pictures.
 
-**Not fixed.** No fix has been attempted yet. The functions of `platform/threads.rs` do the work themselves if there is no thread.
+**Fix.** The audit and the papers do the work on the calling thread, the bar stands still, and the reader of pictures gives the reason. Clippy now forbids the calls that panic in the library, the admin's tools, the program and the bindings (`crates/clippy.toml`).
 
-**Test.** `test_an_audit_does_not_panic` in `processes/honest_refusals/test_no_threads.py` is marked.
+**Test.** `test_an_audit_does_not_panic` in `honest_refusals/test_no_threads.py` has lost its mark. The other three places have only the linter.

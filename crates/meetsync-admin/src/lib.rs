@@ -15,6 +15,7 @@
 //!
 //! This crate reads the library's store, so the two are released together.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod audit;

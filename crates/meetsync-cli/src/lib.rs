@@ -14,6 +14,8 @@
 //!
 //! The daemon and the commands are in `src/program`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod address;
 pub mod api;
 mod callsign;

@@ -3,6 +3,8 @@
 //! The library has no threads and never waits. This crate adds both, so that an app need not: a [`Device`]
 //! maintains its store by itself, calls an [`EventListener`], and gives a [`Meeting`] that deals in packets.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod background;
 mod device;
 mod error;

@@ -16,6 +16,8 @@
 //! The question is asked when the key is shown, and again until the last record of the handshake. It may wait for the
 //! disk. Give each connection to [`OpenConnections`], which ends it once its key is revoked.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod last_record;
 mod open_connections;
 mod own_key;

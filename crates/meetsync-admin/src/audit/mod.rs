@@ -173,10 +173,10 @@ fn judge_teams(
     })
 }
 
-/// Runs `here` on this thread and `there` on another.
-fn side_by_side<A, B: Send>(here: impl FnOnce() -> A, there: impl FnOnce() -> B + Send) -> (A, B) {
+/// Runs `here` on this thread and `there` on another, or afterwards if the system has none to spare.
+fn side_by_side<A, B: Send>(here: impl FnOnce() -> A, there: impl Fn() -> B + Sync) -> (A, B) {
     thread::scope(|scope| {
-        let there = scope.spawn(there);
-        (here(), there.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        let helper = thread::Builder::new().spawn_scoped(scope, &there);
+        (here(), helper.map_or_else(|_| there(), |it| it.join().unwrap_or_else(|panic| resume_unwind(panic))))
     })
 }

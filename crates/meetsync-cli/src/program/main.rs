@@ -2,6 +2,8 @@
 //!
 //! [`daemon`] runs a device and its local API. Each of the [`commands`] is a client of that API.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod args;
 mod commands;
 mod daemon;

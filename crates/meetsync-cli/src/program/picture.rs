@@ -43,7 +43,12 @@ pub fn decode_standard_input() -> ExitCode {
     if io::stdin().read_to_end(&mut image).is_err() {
         return ExitCode::FAILURE;
     }
-    std::thread::spawn(move || found.send(qr::read(&image).map_err(|failure| failure.to_string())));
+    let failed = found.clone();
+    let read = move || found.send(qr::read(&image).map_err(|failure| failure.to_string()));
+    if let Err(error) = std::thread::Builder::new().spawn(read) {
+        _ = failed.send(Err(Failure::System(error).to_string()));
+    }
+    drop(failed);
     match outcome.recv_timeout(MAX_TIME).map(|outcome| serde_json::to_writer(io::stdout(), &outcome)) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         _ => ExitCode::FAILURE,

@@ -40,6 +40,7 @@ impl Driver {
             });
             (report, polled.stream)
         };
+        #[expect(clippy::disallowed_methods, reason = "the pool is the app's, which decides how it grows")]
         tokio::task::spawn_blocking(run).await
     }
 }

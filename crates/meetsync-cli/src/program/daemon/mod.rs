@@ -21,6 +21,7 @@ mod problems;
 mod routes;
 mod signals;
 mod threads;
+mod workers;
 
 use std::io;
 use std::net::SocketAddr;

@@ -3,7 +3,6 @@
 import os
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 from test_daemon_stays_up import compiled
 
@@ -31,7 +30,6 @@ class NoThreads(ProcessTest):
         shortage.touch()
         return root
 
-    @known_issue(11900, "it gives no reply")
     def test_a_request_to_an_idle_daemon_gets_a_reply(self):
         root = self.daemon_without_threads()
         self.assertTrue(comes_to_hold(lambda: len(os.listdir(f"/proc/{root.daemon.pid}/task")) == 1))
@@ -41,7 +39,15 @@ class NoThreads(ProcessTest):
             self.fail("it gives no reply")
         self.assertNotIn("panicked", self.log.read_text())
 
-    @known_issue(11901, "this is a bug")
+    def test_a_request_that_is_refused_for_that_is_not_done_later(self):
+        root = self.daemon_without_threads()
+        self.assertTrue(comes_to_hold(lambda: len(os.listdir(f"/proc/{root.daemon.pid}/task")) == 1))
+        roster = {"team": "north", "members": [], "even_if_stale": True}
+        self.assertIn("no thread can be started", root.api("POST", "/v1/rosters", roster)[1]["error"]["message"])
+        (self.home / "shortage").unlink()
+        self.assertEqual(root.api("POST", "/v1/rosters", {**roster, "members": [root.key]})[0], 200)
+        self.assertEqual(root.api("GET", "/v1/team?team=north")[1]["roster"]["version"], 1)
+
     def test_an_audit_does_not_panic(self):
         root = self.daemon_without_threads(MAIN_MAY_START="")
         self.assertNotIn("panicked", str(root.api("POST", "/v1/audit")[1]))

@@ -193,8 +193,11 @@ fn write_papers(
     std::thread::scope(|scope| {
         let parts = papers.chunks(papers.len().div_ceil(PAPER_WRITERS).max(1));
         let write = |part: &[KeyPaper]| part.iter().try_for_each(|one| write_paper(folder, one));
-        let writers = parts.map(|part| scope.spawn(move || write(part))).collect_vec();
-        writers.into_iter().try_for_each(|writer| writer.join().expect("writing a file does not panic"))
+        let start = |part| (part, std::thread::Builder::new().spawn_scoped(scope, move || write(part)));
+        parts.map(start).collect_vec().into_iter().try_for_each(|(part, writer)| match writer {
+            Ok(writer) => writer.join().expect("writing a file does not panic"),
+            Err(_) => write(part),
+        })
     })?;
     Ok(fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?)
 }

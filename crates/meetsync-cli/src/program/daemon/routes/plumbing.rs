@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::duplicates::WithoutDuplicates;
-use crate::daemon::{Node, maintenance};
+use crate::daemon::{Node, maintenance, workers};
 
 /// An echo of bad input in an error is cut to this many characters.
 const MAX_ECHO: usize = 300;
@@ -43,7 +43,7 @@ pub async fn blocking<T: Send + 'static>(
     node: Arc<Node>,
     work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    let done = tokio::task::spawn_blocking(move || {
+    let done = workers::start(move || {
         // The work is tried either way, since a revocation may still be taken. But only the retry knows the cause.
         let retried = maintenance::retry_if_unusable(&node);
         let result = work(&node).map_err(|error| match retried {
@@ -53,8 +53,13 @@ pub async fn blocking<T: Send + 'static>(
         node.worked.notify_one();
         result
     });
+    let done = done.map_err(|error| {
+        let why =
+            format!("nothing was done, since no thread can be started ({error}); raise the limit on threads");
+        ErrorCode::Failed.because(why)
+    })?;
     done.await
-        .map_err(|panic| ErrorCode::Failed.because(format!("{panic}; this is a bug, please report it")))?
+        .map_err(|_| ErrorCode::Failed.because("the request panicked; this is a bug, please report it"))?
 }
 
 /// As [`blocking`], and makes the result the response.
