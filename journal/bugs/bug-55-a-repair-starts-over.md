@@ -1,6 +1,6 @@
 # Bug 55: a repair starts over at each start
 
-Status: open (stop). Some long jobs start again from the beginning when they are interrupted: a merge of the index, a compaction, two rare steps of a repair, and the transfer of one large fact. If the process or the meeting never lasts long enough, the job never finishes.
+Status: open (stop). Some long jobs start again from the beginning when they are interrupted: a merge of the index, a compaction, a repair of a log that mixes two copies, and the transfer of one large fact. If the process or the meeting never lasts long enough, the job never finishes.
 
 **Found by:** an independent tester of the store, at full size.
 
@@ -50,3 +50,16 @@ In 38 the audit was sound and the export had every fact. One lost a fact and kne
 It costs three syncs for each such note, and one more scan of the index's rosters for each 2 MB.
 
 **Open:** moving segments that overlap, rewriting a log whose head and manifest are both lost, a compaction, [a merge](bug-56-a-merge-that-does-not-fit.md) and [a large fact](bug-51-one-huge-fact.md) still begin again. No answer waits for a compaction or a merge. To resume a fact would take a new message.
+
+## A log without head and manifest is rewritten in parts
+
+**Fixed.** Such a repair writes the whole log again, since nothing says how much of it is durable. It now syncs and notes its progress after each 8 MB. That costs four syncs for each note. The test is `no_run_has_to_rewrite_a_whole_log_whose_head_and_manifest_are_lost`.
+
+**Still open.** These were weighed, and none was built.
+
+| job | how it could go on | why it was left |
+| --- | --- | --- |
+| a compaction | As a conversion does, from its note. | Only a person starts one. So a killed one would hold its half-written log, up to the size of the store, until somebody starts another, and often on a disk that is short of room. Today the next start frees that. |
+| a merge | From a note of the table writer's state. | The filters, trees and running totals are in memory until the end, so all would need a format. No answer waits for a merge. |
+| moving segments that overlap | From a note of the source and the copy. | It needs a log that mixes two diverged copies, and moves only what lies behind the overlap. |
+| a large fact | The receiver keeps the pieces in memory, and names them by their hash in the next meeting. | It takes a new message, and helps only if the same two devices meet again, with no kill between, and the fact is packed alike. A second reader rejected it for that. |

@@ -31,6 +31,8 @@ pub(in crate::store) enum Stage {
     Converting,
     /// `at` lies in the new log.
     Packing(Packed),
+    /// Between restoring and repairing: the log is durable up to `at`.
+    Syncing,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -87,10 +87,13 @@ impl Store {
         let read_progress = |manifest: &Manifest| {
             Progress::read(disk, manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)))
         };
+        let synced_to = |manifest: &Manifest| {
+            Progress::read(disk, manifest).filter(|it| matches!(it.stage, Stage::Syncing)).map(|it| it.at)
+        };
         // It was the same log in the run that restored it, so restore it again before taking the difference for a loss.
         if !is_same_log
             && (manifest.caught_up || manifest.made_with.is_some())
-            && read_progress(&manifest).is_some()
+            && (read_progress(&manifest).is_some() || synced_to(&manifest).is_some())
         {
             return Err(StoreError::Damaged(what));
         }
@@ -116,13 +119,14 @@ impl Store {
             manifest.remove_other_tables(disk, None)?;
         }
         let begun = earlier.as_ref().map_or(0, |earlier| earlier.at);
+        let rewritten = synced_to(&manifest).unwrap_or(0);
         for segment in segments.iter().filter(|segment| segment.start >= begun) {
             // A compaction that failed may have left a file behind, which nothing ever synced.
             let is_stray = segment.segment < manifest.segment
                 && !manifest.closed.iter().any(|extent| extent.segment == segment.segment);
-            let durable = if is_stray { segment.start } else { synced };
+            let durable = rewritten.max(if is_stray { segment.start } else { synced });
             if segment.end > durable {
-                self.make_durable(segment, durable)?;
+                self.make_durable(segment, durable, earlier.is_none().then_some(&manifest))?;
             }
         }
         // Take a new id unless the head has the same, so that a repair never makes a manifest from before a
@@ -197,7 +201,7 @@ impl Store {
     /// Restores as much of the log as no earlier run has, and returns whether that was all of it.
     fn restore(&self, manifest: &mut Manifest) -> Result<bool> {
         let start = match Progress::read(&*self.disk, manifest) {
-            Some(Progress { stage: Stage::Repairing(_), .. }) => return Ok(false),
+            Some(Progress { stage: Stage::Syncing | Stage::Repairing(_), .. }) => return Ok(false),
             Some(Progress { stage: Stage::Restoring, at, .. }) => at,
             _ => 0,
         };
@@ -299,13 +303,21 @@ impl Store {
     }
 
     /// Rewrites and syncs the records beyond `acknowledged`. They are kept too, but may be only in the page cache,
-    /// even marked clean.
-    fn make_durable(&self, segment: &Extent, acknowledged: Position) -> Result<()> {
-        const CHUNK_BYTES: usize = 1 << 20;
+    /// even marked clean. That can be the whole log, so it notes its progress for `owner`, unless a later stage has a
+    /// note.
+    fn make_durable(&self, segment: &Extent, acknowledged: Position, owner: Option<&Manifest>) -> Result<()> {
+        let chunk_bytes = self.step_bytes();
         let file = files::open(&*self.disk, &SEGMENTS.name(segment.segment))?;
-        for at in (acknowledged.max(segment.start)..segment.end).step_by(CHUNK_BYTES) {
+        for (step, at) in
+            (0..).zip((acknowledged.max(segment.start)..segment.end).step_by(chunk_bytes as usize))
+        {
+            if let Some(owner) = owner.filter(|_| step > 0 && step % STEPS_PER_NOTE == 0) {
+                file.sync()?;
+                Progress { stage: Stage::Syncing, at, indexing: Default::default() }
+                    .write(&*self.disk, progress::owner(owner))?;
+            }
             let offset = at - segment.segment;
-            file.write_at(&files::read(&*file, offset, CHUNK_BYTES)?, offset)?;
+            file.write_at(&files::read(&*file, offset, chunk_bytes as usize)?, offset)?;
         }
         Ok(file.sync()?)
     }

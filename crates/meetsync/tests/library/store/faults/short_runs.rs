@@ -111,6 +111,30 @@ fn crosses(zeros: usize) -> bool {
     false
 }
 
+/// Nothing then says how much of the log is durable, so the repair writes all of it again.
+#[test]
+fn no_run_has_to_rewrite_a_whole_log_whose_head_and_manifest_are_lost() {
+    let net = Network::new();
+    let mut tablet = Tablet::empty(&net, &net.teams[20][4], Settings::default());
+    let facts = net.enrollments();
+    give(&tablet.device, &facts);
+    tablet.store.corrupt(LOG, |bytes| bytes.resize(96 << 20, 0));
+    ["head", "manifest"]
+        .map(|name| tablet.files(name))
+        .concat()
+        .iter()
+        .for_each(|it| tablet.store.remove(it).unwrap());
+    for runs in 0.. {
+        assert!(runs < 40, "it starts over");
+        let is_done;
+        (tablet, is_done) = run_for(tablet, 80, DiskFault::Kill);
+        if is_done {
+            break;
+        }
+    }
+    assert_eq!(outcome(tablet, &facts).1, (facts.len(), false));
+}
+
 #[test]
 fn no_run_has_to_cross_a_whole_stretch_of_damage() {
     assert!(crosses(10));
