@@ -28,3 +28,7 @@ The simulator's two judges now take that refusal as true, and [bug 78's](bug-78-
 
 A device that catches up from a witness with [the gap](../decisions/the-gap.md), or from one whose disk has lost a roster that would decide, now tells its own peers that it is no witness for teams. That lasts until it has had a complete meeting with a witness that lacks nothing, or for one period. Such a witness attests no snapshot or bundle either.
 The marked test has lost its mark. Two devices that had caught up before, and have both not heard, still answer on each other's word, which is limit B for any news.
+
+## The released 0.2.0 heeds the warning
+
+What is called 0.2.0 above cannot be the program that was released under that number. With that program as the gate, and a restored depot as its only witness, the gate refuses about the team and answers about another (`right_roster/test_warning_the_previous_release.py`). Earlier programs get no full meeting. Over 64 rosters are [bug 11107](bug-11107-a-witness-vouches-beyond-64-rosters.md).

@@ -98,6 +98,7 @@ impl From<Error> for ApiError {
                 CallerError::TooMuchToTakeOver
                 | CallerError::NoRoomToTakeOver { .. }
                 | CallerError::TooHighToTakeOver(_)
+                | CallerError::RosterLost { .. }
                 | CallerError::Undecided { .. }
                 | CallerError::NotDisputed { .. }
                 | CallerError::NotInBatch { .. }

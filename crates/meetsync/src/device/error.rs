@@ -108,6 +108,16 @@ pub enum CallerError {
         "the roster of {0} has changed meanwhile, so this one was not signed; look at it, and edit it again"
     )]
     RosterChanged(Scope),
+    /// A roster was edited, although the device knows that it has lost a later one.
+    #[error(
+        "nothing was signed, since this device has lost version {version} of the roster of {team}, and an edit of an older one could bring a removed member back. Meet a device that has that version. If none has, sign the whole list of members under a higher version"
+    )]
+    RosterLost {
+        /// The team.
+        team: Scope,
+        /// The lost version.
+        version: u64,
+    },
     /// A roster was given a version under which it would not be in force.
     #[error("nothing was signed, since {0}. Leave out the version, so that it follows the highest")]
     NotInForce(Box<crate::NotInForce>),

@@ -21,18 +21,19 @@ impl Trust<'_> {
         }
         // A revoked key is usually dropped too, and the facts of an admin who has since been revoked or cut off may
         // never have come here.
-        if (self.view().was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin(team, old)? {
+        let may_lack_any = held.has_had_loss || self.is_revoked(old)?;
+        if (may_lack_any || self.view().was_rebuilt()) && self.has_fallen_admin(team, old, may_lack_any)? {
             return Ok(Lookup::Unknown(Gap::CutOff));
         }
         Ok(held.within(team).into())
     }
 
-    /// Whether an admin of `team` may be revoked or cut off. The admins above `key` count only if `key` itself is
-    /// revoked. Every cut-off key has such an admin, and a compaction drops the key's enrollment together with that
-    /// admin's facts.
-    fn has_fallen_admin(&self, team: &Scope, key: &Key) -> Result<bool> {
+    /// Whether an admin of `team` may be revoked or cut off. The admins above `key` count only `with_above`. Every
+    /// cut-off key has such an admin, and a compaction drops the key's enrollment together with that admin's facts. A
+    /// restore or damage can take her removal of the key, and leave the enrollment.
+    fn has_fallen_admin(&self, team: &Scope, key: &Key, with_above: bool) -> Result<bool> {
         let mut above = HashSet::new();
-        if !self.is_revoked(key)? {
+        if !with_above {
             above.extend(self.grants(key)?.iter().flat_map(|grant| grant.chain.iter().copied()));
         }
         let (mut is_found, mut steps) = (false, 0);

@@ -62,11 +62,13 @@ pub struct Findings<T> {
 pub struct Holdings<'a> {
     keep: Option<&'a Keep>,
     is_caught_up: bool,
+    /// The store has lost facts at some time. Those that were cut off by then have not come back.
+    pub(super) has_had_loss: bool,
 }
 
 impl<'a> Holdings<'a> {
     pub fn of(store: &'a Store) -> Self {
-        Self { keep: store.keep(), is_caught_up: store.is_caught_up() }
+        Self { keep: store.keep(), is_caught_up: store.is_caught_up(), has_had_loss: store.has_had_loss() }
     }
 
     /// For the live facts that are signed within `scope`, and its teams' rosters.

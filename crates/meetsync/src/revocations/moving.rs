@@ -27,12 +27,13 @@ use crate::store::{NAMES_MISSING, Result, carry_over_acknowledgement, files, rem
 /// How the names of the files with revocations begin. The app may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files in the second folder, in any release.
-const WITHOUT_REVOCATIONS: [&str; 12] = [
+const WITHOUT_REVOCATIONS: [&str; 13] = [
     FOLDER_STAMP,
     MOVING,
     LAST_PATH,
     ACKNOWLEDGEMENT,
     NAMES_MISSING,
+    "names-kept",
     "home-made",
     "at-rest",
     "room-for-note",

@@ -99,7 +99,7 @@ impl Store {
         if continuity == Continuity::FallsShort {
             tracing::warn!("{OLD_COPY}, so it must catch up again");
             appender.is_second_folder_ahead = true;
-            if !manifest.losses.is_unmended {
+            if !manifest.losses.is_unmended || manifest.losses.has_uncopied {
                 self.with_reserve(|| manifest.update(&*self.disk, Manifest::note_loss))
                     .map_err(|_| damaged(OLD_COPY))?;
                 *self.manifest_cache.write() = ManifestCache::of(manifest);
@@ -122,6 +122,7 @@ impl Store {
         }
         let continuity = *self.continuity.lock();
         match continuity {
+            Some(Continuity::Lacks) if self.has_uncopied() => self.mark_lost_facts(view)?,
             _ if self.has_unmended_loss() && !self.is_continuity_settled() => {}
             Some(Continuity::Lacks) => {
                 tracing::warn!("{OLD_COPY}, so it must catch up again");
@@ -130,6 +131,20 @@ impl Store {
             _ => self.replace_other_acknowledgement(),
         }
         Ok(())
+    }
+
+    /// Whether it has ever noticed a loss, and so may lack cut-off facts that the device has had.
+    pub(crate) fn has_had_loss(&self) -> bool {
+        self.manifest_cache.read().losses.has_had_any
+    }
+
+    /// Whether its log has the revocations that neither the second copy nor the write-ahead log could take.
+    pub(crate) fn has_uncopied(&self) -> bool {
+        self.manifest_cache.read().losses.has_uncopied
+    }
+
+    pub(crate) fn mark_uncopied(&self, view: &View) -> Result<()> {
+        self.update_manifest(view, |manifest| manifest.losses.has_uncopied = true)
     }
 
     pub(super) fn is_continuity_settled(&self) -> bool {

@@ -38,8 +38,9 @@ impl Device {
 
     /// Signs the roster that replaces the one from which `basis` was read, by [`Device::roster_to_edit`]. If that has
     /// changed since, by another call or by a meeting, this stores nothing and gives [`CallerError::RosterChanged`].
-    /// Without a version, it follows the highest live one, and any cut-off ones just above that. A version under which
-    /// the list would not be in force gives [`CallerError::NotInForce`].
+    /// Without a version, it follows the highest live one, and any cut-off ones just above that, and gives
+    /// [`CallerError::RosterLost`] if the device knows that it lacks a later roster. A version under which the list would
+    /// not be in force gives [`CallerError::NotInForce`].
     pub fn edit_roster(
         &self,
         team: Scope,
@@ -134,6 +135,13 @@ impl Device {
                 self.0.ledger.read_with(|| Ok::<_, Error>(self.0.ledger.trust_at(trust.view().clone())))?;
             if is_another || (asked == Version::Next && self.next_version(&reading, team)? != version) {
                 return Err(CallerError::RosterChanged(team.clone()).into());
+            }
+            // A whole list, or a named version, is how a person replaces a roster that is lost everywhere.
+            if asked == Version::Next && basis.is_some() {
+                let in_force = trust.apparent_roster(team)?.map_or(0, |roster| roster.version);
+                if let Some(version) = reading.lost_version_from(team, in_force)? {
+                    return Err(CallerError::RosterLost { team: team.clone(), version }.into());
+                }
             }
             if let Version::Named(_) = asked
                 && let Some(outcome) = trust.if_signed(&roster, reading.lost_version_from(team, version)?)?

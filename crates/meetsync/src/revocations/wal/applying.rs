@@ -103,8 +103,9 @@ impl RevocationWal {
         }
         let has_unapplied = matches!(retry, Retry::Unapplied | Retry::UnappliedIfLastWorks);
         let is_anew = state.given_to.is_none_or(|generation| !view.has_revocations_of(generation));
+        let has_uncopied = store.is_caught_up() || store.has_uncopied() || state.has_noted_uncopied_in(&view);
         let loss = &mut state.copies.label.loss;
-        loss.is_alarm |= loss.is_uncopied && is_anew && !store.is_caught_up();
+        loss.is_alarm |= loss.is_uncopied && is_anew && !has_uncopied;
         let copies = self.save(&mut state);
         let all = state.contents.of_kind(REVOCATIONS);
         let mut records =

@@ -51,6 +51,9 @@ impl RevocationWal {
         let has_unapplied = is_due && !self.unapplied.lock().is_empty();
         let applied = self.apply_and(host, if has_unapplied { Retry::Unapplied } else { Retry::Nothing });
         self.look_up_unstored_revocations(host.store());
+        if let Err(error) = self.mark_store_with_uncopied(host.store()) {
+            tracing::debug!(%error, "could not note that this store has the revocations that have no copy");
+        }
         let is_drained = match applied {
             Ok(has_applied) => !(is_due || has_applied) || self.drain(host).unwrap_or(false),
             Err(_) => false,
@@ -67,6 +70,17 @@ impl RevocationWal {
             self.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }
         applied.is_ok_and(|has_applied| has_applied || self.applied_in.load(Ordering::Acquire) != applied_in)
+    }
+
+    /// Lets the next start tell a store that has not caught up from one that has lost the revocations which only its
+    /// log had. Without this mark, that start raises the alarm.
+    fn mark_store_with_uncopied(&self, store: &Store) -> Result<()> {
+        if store.is_caught_up() || store.has_uncopied() {
+            return Ok(());
+        }
+        let view = store.view()?;
+        let has_noted = self.state.lock().has_noted_uncopied_in(&view);
+        if has_noted { store.mark_uncopied(&view) } else { Ok(()) }
     }
 
     fn mend(&self, store: &Store) -> bool {

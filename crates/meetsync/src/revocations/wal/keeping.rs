@@ -77,7 +77,10 @@ impl RevocationWal {
         let names = stored.iter().filter_map(|(record, _)| revoked_name(&record.revocation()?));
         let names = names.filter(|name| !self.has_unstored_revocation(name)).unique().collect_vec();
         self.mend_soon();
-        state.copies.label.loss.is_uncopied |= self.insert_names(state, &names, &Stake::CutOff) < names.len();
+        if self.insert_names(state, &names, &Stake::CutOff) < names.len() {
+            let was_noted = std::mem::replace(&mut state.copies.label.loss.is_uncopied, true);
+            state.has_noted_uncopied |= !was_noted && state.copies.unread() == 0;
+        }
         self.save(state);
     }
 

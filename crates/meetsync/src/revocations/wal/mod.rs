@@ -99,6 +99,15 @@ struct State {
     /// The generation of the store that has been given all records but the `new` ones.
     given_to: Option<Generation>,
     new: Vec<WalRecord>,
+    /// This process is the first to note that only the log has some revocations.
+    has_noted_uncopied: bool,
+}
+
+impl State {
+    /// Whether the note speaks of this store, and no repair can have taken those revocations since.
+    fn has_noted_uncopied_in(&self, view: &View) -> bool {
+        self.has_noted_uncopied && view.has_revocations_of(0)
+    }
 }
 
 impl RevocationWal {
@@ -114,7 +123,7 @@ impl RevocationWal {
             (Contents::new(room), Copies::on(disks, network, room.iter().sum(), reserve));
         let state = RankedMutex::new(
             Rank::WriteAheadLog,
-            State { copies, contents, given_to: None, new: Vec::new() },
+            State { copies, contents, given_to: None, new: Vec::new(), has_noted_uncopied: false },
         );
         let (applying, is_alarm, is_whole, unstored_revocations, places, unapplied, due_at, is_behind) =
             Default::default();

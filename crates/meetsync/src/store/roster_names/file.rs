@@ -22,6 +22,8 @@ use crate::store::{Position, RosterName, StoreId};
 
 /// An empty file beside this one, which says that this one has a hole and could not record that.
 pub(crate) const NAMES_MISSING: &str = "names-missing";
+/// An empty file that becomes [`NAMES_MISSING`] if the disk makes no new file.
+const NAMES_KEPT: &str = "names-kept";
 
 pub struct SecondHead {
     disk: Arc<dyn Disk>,
@@ -87,6 +89,9 @@ impl SecondHead {
             Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(ACKNOWLEDGEMENT).ok(),
             file => Some(file?),
         };
+        if !is_marked && !files::is_there(&*self.disk, NAMES_KEPT).unwrap_or(true) {
+            _ = self.disk.create(NAMES_KEPT);
+        }
         Ok(State { file, head, summary, inherited_end: summary.end, is_marked, unnamed_until: 0 })
     }
 
@@ -167,7 +172,8 @@ impl SecondHead {
     /// Makes the file [`NAMES_MISSING`], and returns whether that is durable.
     fn mark_hole(&self) -> bool {
         let is_there = files::is_there(&*self.disk, NAMES_MISSING).unwrap_or(false)
-            || self.disk.create(NAMES_MISSING).is_ok();
+            || self.disk.create(NAMES_MISSING).is_ok()
+            || self.disk.rename(NAMES_KEPT, NAMES_MISSING).is_ok();
         is_there && self.disk.sync_names().is_ok()
     }
 
@@ -254,7 +260,8 @@ impl SecondHead {
         if replaced.is_ok() {
             (state.summary, state.inherited_end) = (summary, end);
             state.file = Some(self.disk.open(ACKNOWLEDGEMENT)?);
-            state.is_marked = state.is_marked && (has_hole || self.disk.remove(NAMES_MISSING).is_err());
+            state.is_marked =
+                state.is_marked && (has_hole || self.disk.rename(NAMES_MISSING, NAMES_KEPT).is_err());
         } else {
             let found = self.read_state(summary.checked_store)?;
             let has_hole = found.summary.has_hole || state.summary.has_hole;

@@ -42,6 +42,10 @@ impl Store {
         let read = |only_inherited| -> Result<_> {
             let mut names = Names::new(view);
             let is_whole = second.read_into(&mut names, only_inherited)?;
+            // A store that has taken another's place may be confirmed, and so has no other sign of that loss.
+            if check == Check::AfterReplacing && !self.has_had_loss() && names.lacks_cut_off()? {
+                self.update_manifest(view, |manifest| manifest.losses.has_had_any = true)?;
+            }
             names.finish().map(|(names, has_unnamed)| (names, has_unnamed, is_whole))
         };
         let (names, has_unnamed, is_whole) = match read(false)? {

@@ -20,6 +20,8 @@ pub(super) struct Names<'v> {
     names: Vec<RosterName>,
     /// The subtrees in which a name has found no place.
     unnamed: SubtreeSet,
+    /// A name has been dropped as cut off, and the view lacks its roster.
+    lacks_cut_off: bool,
 }
 
 /// Names as they are written.
@@ -42,7 +44,7 @@ struct Entry {
 
 impl<'v> Names<'v> {
     pub fn new(view: &'v View) -> Self {
-        Self { view, names: Vec::new(), unnamed: SubtreeSet::default() }
+        Self { view, names: Vec::new(), unnamed: SubtreeSet::default(), lacks_cut_off: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,6 +78,11 @@ impl<'v> Names<'v> {
         self.thin().map(|()| (highest(self.names), !self.unnamed.is_empty()))
     }
 
+    /// Whether the view lacks a named roster that is cut off, which no peer would bring back.
+    pub fn lacks_cut_off(&mut self) -> Result<bool> {
+        self.thin().map(|()| self.lacks_cut_off)
+    }
+
     pub fn into_frame(mut self) -> Result<Frame> {
         self.thin().map(|()| Frame { unnamed: self.unnamed.to_vec(), ..Frame::of(self.names) })
     }
@@ -97,6 +104,11 @@ impl<'v> Names<'v> {
                 for of_team in of_chain.chunk_by(|a, b| a.team == b.team) {
                     tops.push((0, &of_team[0]));
                     lower.extend(of_team.iter().enumerate().skip(1));
+                }
+            } else {
+                for RosterName { chain, team, version, members } in of_chain {
+                    self.lacks_cut_off =
+                        self.lacks_cut_off || !self.view.has_roster(chain, team, *version, *members)?;
                 }
             }
         }

@@ -142,3 +142,15 @@ fn rewriting_the_log_keeps_the_records_that_lie_inside_a_thiefs_and_judges_them(
     assert_ne!(phone.trust().unwrap().standing(&key("puppet")).unwrap(), Standing::Trusted);
     phone.sound_audit();
 }
+
+#[test]
+#[should_panic(expected = "it trusts the revoked key")] // Known issue: bug 12854.
+fn a_hidden_revocation_counts_before_the_log_is_rewritten() {
+    let root = &roots()[0];
+    let stolen = root.enroll("taken", Role::Device, "s");
+    let phone = start(tamper::disk_with(store_that_hides(&[root.revoke(&stolen)])), false);
+    assert!(!is_rewritten(&*phone.disk, 13));
+    drop(phone.add_facts(&[stolen.enrollment()]));
+    let is_revoked = phone.trust().unwrap().is_revoked(&stolen.key()).unwrap();
+    assert!(is_revoked, "it trusts the revoked key");
+}

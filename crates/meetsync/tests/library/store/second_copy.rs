@@ -243,9 +243,9 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
 /// The files of the copy itself. The write-ahead log, the acknowledgement and the marker of the gap lie beside them,
 /// and never change their sizes.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
-    tamper::contents(disk)
-        .into_iter()
-        .filter(|(name, _)| !name.starts_with("home-") && !["acknowledged", "gap-saved"].contains(&&**name))
+    tamper::contents(disk).into_iter().filter(|(name, _)| {
+        !name.starts_with("home-") && !["acknowledged", "gap-saved", "names-kept"].contains(&&**name)
+    })
 }
 
 fn file_of(disk: &dyn Disk) -> (String, Vec<u8>) {

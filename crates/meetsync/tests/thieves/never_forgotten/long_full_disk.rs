@@ -126,6 +126,31 @@ fn a_new_wal_does_not_bring_the_disk_into_its_reserve() {
 }
 
 #[test]
+fn a_restart_forgets_no_revocation_beyond_the_room_of_such_a_wal() {
+    let scene = Tablet::with(crate::tablet::Room::Small);
+    let admin = &scene.net.teams[1][0];
+    let lost = Vec::from_iter((0..5000).map(|_| scene.net.enroll(admin, meetsync::fact::Role::Device)));
+    let history = Vec::from_iter(lost.iter().map(|key| key.enrollment()));
+    let revocations = Vec::from_iter(lost.iter().map(|key| scene.net.revoke(admin, key)));
+    drop(scene.set_up(&history));
+    let whole = scene.read_wal(0).len();
+    for (folder, disk) in scene.disks().into_iter().enumerate() {
+        scene.remove_wal(folder);
+        disk.leave_free(scene.settings().disk_reserve_bytes + whole as u64 / 2);
+    }
+    let tablet = scene.start();
+    maintain(&tablet);
+    assert!((0..2).all(|folder| scene.read_wal(folder).len() < whole / 4), "the fault is too mild");
+    fill_both(&scene);
+    revocations.chunks(500).for_each(|some| _ = tablet.ledger().deliver(&[some.to_vec()], || {}));
+    assert!(!is_revoked(&tablet, &lost[4999]), "the fault is too mild");
+    drop(tablet);
+
+    scene.disks().into_iter().for_each(FaultyDisk::make_room);
+    scene.assert_no_yes_after_meetings(&scene.start(), &history, &lost);
+}
+
+#[test]
 fn nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment() {
     assert_that_a_dip_ends(2);
 }

@@ -195,7 +195,6 @@ fn nor_on_a_device_that_had_not_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "it allows the removed member")] // Known issue: bug 11215.
 fn a_removal_that_such_a_folder_missed_is_not_forgotten_in_a_wipe() {
     let scene = Scene::new();
     let (net, team) = (&scene.net, &scene.net.teams[2]);
@@ -206,6 +205,23 @@ fn a_removal_that_such_a_folder_missed_is_not_forgotten_in_a_wipe() {
     scene.answers(&tablet, &first, &[]);
     let answer = tablet.is_allowed(&team[4].key(), &team[0].scope);
     assert!(!matches!(answer, Ok(true)), "it allows the removed member");
+}
+
+#[test]
+#[should_panic(expected = "it trusts the revoked key")] // Known issue: bug 12852.
+fn nor_is_a_revocation_that_a_read_only_folder_missed() {
+    let scene = Scene::new();
+    let tablet = scene.tablet(&[]);
+    let before = scene.disks[1].image();
+    scene.take_no_write(1);
+    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
+    drop(tablet);
+    // Not even a name has changed there.
+    scene.disks[1].stop_failing();
+    scene.disks[1].restore(before);
+    scene.disks[0].restore(Default::default());
+    let tablet = scene.start_on(scene.own_disks());
+    assert!(!scene.comes_to_trust(&tablet, &[], scene.stolen()), "it trusts the revoked key");
 }
 
 #[test]

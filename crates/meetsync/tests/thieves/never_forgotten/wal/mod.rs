@@ -7,6 +7,7 @@ mod many_harms;
 mod markers;
 mod names_only;
 mod room;
+mod uncopied;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
