@@ -29,3 +29,7 @@ Comparing the lists once, at the upgrade, would guess from the same facts. It wo
 ## A second attempt
 
 [This patch](bug-1030-the-latest-conflict.patch) reads only live facts, and only a team's latest conflict. There, a list whose signer had signed no edit counts as dropping whom it lacks of the version before, or of the rival lists if that version is cut off. Both marked tests pass with it. It was undone, since it [flagged members whom nobody had dropped](bug-5460-a-flag-for-a-member-whom-nobody-dropped.md), even in a network that never ran 0.1.0.
+
+## Checked against a later review
+
+That review of the known bugs listed this case, and proposed no fix of its own. The two attempts above cover both sources that a device has, the cut-off rosters and the live ones. So no further attempt was made.

@@ -63,3 +63,5 @@ So it is no guarantee, and the design needs none for a missing, foreign or unwri
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+That review proposed one fix: a platform without a memory beyond its process should never resume. That is built, and is what an app gets unless it calls `useProcessMemory`. What stays open needs that memory to fail too, and the next process then reads the same bytes as after a kill at rest. So no further attempt was made.

@@ -65,3 +65,7 @@ They left no other sign of a conversion, so a fix would have to doubt every rele
 
 **Two histories for that case,** by argument and not by a run. The [twin folders](#what-is-still-open) differ only in the store's random id, and a conversion reads nothing but the folder. So they are still twins after a release has converted both.
 To refuse in the thief's, a device must refuse in the root's, and so in every provisioned store of a released fleet.
+
+## Checked against a later review
+
+That review of the known bugs listed this case, and proposed no fix of its own. The one fix that it leaves, to doubt every provisioned store of a released fleet, is the attempt above, which stopped four of five honest devices. So no further attempt was made. The twin folders were shown by a run, and their conversion only by argument.

@@ -93,3 +93,7 @@ It holds only if no live edit of cora's shows whom she added, as when she too ru
 And the price in the second history is a false flag, which stops nobody. So it shows that no rule flags exactly. To be silent there is a choice.
 
 To flag both histories [was tried, and undone](bug-1030-removals-that-the-last-release-signed.md#a-second-attempt).
+
+## Checked against a later review
+
+That review of the known bugs listed this case, and proposed no fix of its own. The journal has two attempts with patches, under bug 1030, and both flagged members whom nobody had dropped. No verdict is at stake, since the highest version wins either way. So no further attempt was made.

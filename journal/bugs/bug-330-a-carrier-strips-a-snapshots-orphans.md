@@ -56,3 +56,7 @@ So to refuse the first is to refuse the bundles of 0.1.0 and 0.2.0. A wiped flee
 ## A check of that argument
 
 It holds. Equal bytes can get only one treatment, and a refusal would take their way back from fleets with an honest export. The test makes both files with today's writer, so that `d65c0dc` wrote the same bytes is argued and not run.
+
+## Checked against a later review
+
+That review of the known bugs listed this case, and proposed no fix of its own. The honest bundle and the harmful one are equal byte for byte, which a second reader has checked. So no further attempt was made.

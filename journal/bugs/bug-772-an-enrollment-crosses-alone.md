@@ -43,3 +43,9 @@ It also gains little. A yes needs another witness that holds the enrollment and 
 ## Back among the known issues
 
 This case was listed under what no system can do. A later review did not find it forced.
+
+## A second attempt: only admins and devices
+
+That review proposed to hold back only the enrollments of admins and devices. [This patch](bug-772-holding-back-members-only.patch) does so while `TRY_772` is set. The marked test then gets no enrollment alone, and a stolen tablet's 1,500 subkeys cost nothing: a new device catches up, and an idle meeting takes 3.0 KB.
+
+But a stolen team admin can make the same names with 1,500 devices. A new device of another team then has not caught up after three meetings with that carrier, and each idle meeting is partial and takes 168 KB. So one stolen key would still stop answers outside its subtree, and the patch was rejected. To hold back only the first few would let that thief choose which enrollments cross.
