@@ -139,6 +139,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [heads](heads.md) | Each signer's highest roster crosses first, and answers may rest on that |
 | [news-overtakes](news-overtakes.md) | News overtakes a backlog in one queue, shared down the tree |
 | [vouchers](vouchers.md) | A bulletin vouches for a crowded team's members |
+| [room in a bulletin](room-in-a-bulletin.md) | How a bulletin shares its room among turnover, fallen admins and thieves |
 | [format-16](format-16.md) | Two bits that let a revocation travel after a wipe |
 | [roster-names](roster-names.md) | The second folder names the rosters that the device has held |
 | [heads-on-a-weak-link](heads-on-a-weak-link.md) | Why the heads starved on a weak link |
