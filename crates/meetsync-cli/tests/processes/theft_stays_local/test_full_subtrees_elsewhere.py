@@ -7,7 +7,7 @@ from support import YES, ProcessTest
 
 
 class FullSubtreesElsewhere(ProcessTest):
-    def set_up(self, tablets):
+    def set_up(self, tablets, full="device"):
         self.root = self.founder().serve()
         self.coordinator = self.root.sponsor("coordinator", "--role", "admin", "--scope", "south")
         for number in range(tablets):
@@ -16,7 +16,7 @@ class FullSubtreesElsewhere(ProcessTest):
             tablet.meet(self.root)
         self.depot, self.neighbour = (self.root.sponsor(name, "--scope", "north") for name in ("depot", "neighbour"))
         self.neighbour.serve().meet(self.root)
-        (self.depot.dir / "config.toml").write_text("device_allowance_bytes = 100\n")
+        (self.depot.dir / "config.toml").write_text(f"{full}_allowance_bytes = 100\n")
 
     def assert_meetings_are_partial(self, tablets):
         self.set_up(tablets)
@@ -30,8 +30,8 @@ class FullSubtreesElsewhere(ProcessTest):
     def test_seventeen_do_not_make_a_meeting_cut(self):
         self.assertEqual(self.assert_meetings_are_partial(17), [self.coordinator.key])
 
-    def assert_a_restart_costs_one_meeting(self, tablets):
-        self.set_up(tablets)
+    def assert_a_restart_costs_one_meeting(self, tablets, full="device"):
+        self.set_up(tablets, full)
         self.depot.serve()
         for peer in self.root, self.neighbour, self.root:
             self.depot.ok("meet", peer.address)
@@ -47,8 +47,8 @@ class FullSubtreesElsewhere(ProcessTest):
         self.assert_a_restart_costs_one_meeting(1)
 
     @known_issue(2605, "unconfirmed")
-    def test_nor_do_seventeen(self):
-        self.assert_a_restart_costs_one_meeting(17)
+    def test_nor_does_a_region(self):
+        self.assert_a_restart_costs_one_meeting(1, "region")
 
 
 if __name__ == "__main__":
