@@ -8,4 +8,6 @@ Status: open (wrong yes). **A removal that only a device with too many teams to 
 
 **Tried.** The wait has ended the cases in which no further witness is met, or only another phone. No refusal can end the rest, short of one that only the same peer can lift. A lost depot or one lying tablet would then silence a phone for good. Moving those heads needs a list without a bound, which a thief could make as long as she likes.
 
+A third way was weighed, and not built. The phone's pages show the depot which teams the phone knows, and the depot could name its own heads of just those. That is bounded by the phone's list. But it helps only where a depot of this release is cut and the phone is not, although both walk alike and the samples cut the phone's list too. The case that was seen on real daemons has a depot of release 0.3.0, which no new message reaches.
+
 **Test.** `the_removal_counts_even_if_the_next_whole_witness_lacks_it` is marked.

@@ -23,6 +23,9 @@ use crate::trust::KeepRule;
 /// These notices go again in every meeting, so more of them would take all of a short meeting.
 const UNKEPT_NOTICES: usize = 16;
 
+/// What this side and the peer keep, each `None` if it is whole.
+type BothKeep = [Option<Spans>; 2];
+
 #[derive(Default)]
 pub struct Keeps {
     own: Option<Keep>,
@@ -97,12 +100,15 @@ impl Keeps {
         !Keep::covers(self.own.as_ref(), self.peers.as_ref())
     }
 
-    pub fn hear(&mut self, scopes: &[Scope]) -> Result<()> {
+    /// This side's own spans stay as they were at the start. It may have sent their summary, and a peer that has the same
+    /// hangs up before any question about a member who has come since.
+    pub fn hear(&mut self, host: &Host, progress: &mut MeetingProgress, scopes: &[Scope]) -> Result<()> {
         if std::mem::replace(&mut self.has_heard, true) {
             return Err(Failure::OUT_OF_TURN);
         }
         self.peers = Keep::new(scopes).map_err(|_| Failure::Protocol("it keeps too many scopes"))?;
-        Ok(())
+        let [_, kept_by_peer] = self.spans(host)?;
+        self.begin_with(host, [self.own.is_some().then(|| progress.kept_here()), kept_by_peer], progress)
     }
 
     /// Whether either side is partial, and a member with this scope may add to the spans of both.
@@ -114,7 +120,11 @@ impl Keeps {
 
     /// Tells `progress` what either side keeps at the start.
     pub fn begin(&mut self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
-        self.limit(host, progress)?;
+        self.begin_with(host, self.spans(host)?, progress)
+    }
+
+    fn begin_with(&mut self, host: &Host, spans: BothKeep, progress: &mut MeetingProgress) -> Result<()> {
+        self.limit(host, spans, progress)?;
         self.expected = progress.kept_by_both().into_iter().collect();
         Ok(())
     }
@@ -152,8 +162,8 @@ impl Keeps {
         })
     }
 
-    /// What this side and the peer keep now, each `None` if it is whole.
-    fn spans(&self, host: &Host) -> Result<[Option<Spans>; 2]> {
+    /// By the members that this side holds now.
+    fn spans(&self, host: &Host) -> Result<BothKeep> {
         let spans = |rule, keep: &Option<Keep>| {
             let of = |keep| host.ledger.trust()?.kept_spans_by(rule, keep).map(Arc::unwrap_or_clone);
             keep.as_ref().map(of).transpose()
@@ -161,8 +171,8 @@ impl Keeps {
         Ok([spans(KeepRule::Narrow, &self.own)?, spans(self.peers_rule, &self.peers)?])
     }
 
-    fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
-        let [kept_here, kept_by_peer] = self.spans(host)?;
+    fn limit(&self, host: &Host, spans: BothKeep, progress: &mut MeetingProgress) -> Result<()> {
+        let [kept_here, kept_by_peer] = spans;
         let has_unkept = kept_here.as_ref().map(|kept| has_revoked_subkey_outside(host, kept)).transpose()?;
         progress.limit_to(kept_here, kept_by_peer);
         let (own, peers) = (self.own.as_ref(), self.peers.as_ref());
@@ -177,7 +187,8 @@ impl Keeps {
         let is_final = progress.is_limited() && progress.has_settled_members();
         if is_final && !self.is_final {
             // Otherwise a device could catch up without the subtree of an admin that it has just heard of.
-            self.limit(host, progress)
+            self.spans(host)
+                .and_then(|spans| self.limit(host, spans, progress))
                 .inspect_err(|_| progress.exclude_from_vouching(&Default::default()))?;
         }
         self.is_final = is_final;

@@ -1,9 +1,11 @@
 """Meetings with the real program of the previous release, which scripts/build-previous-release builds."""
 
 import os
+import shutil
 import unittest
 from pathlib import Path
 
+from known_issues import known_issue
 from support import NO, STALE, YES, Device, ProcessTest
 from test_kept_in_repair import enroll
 
@@ -91,7 +93,7 @@ class WithThePreviousRelease(ProcessTest):
     def assert_it_finishes_its_call_to_a_phone(self, devices_of_the_root):
         self.begin(self.device("root"), Previous(self, "depot"))
         enroll(self.root, devices_of_the_root, scope=TEAM)
-        phone = self.device("phone")
+        phone = self.phone = self.device("phone")
         request = phone.ok("join", self.root.ok("invite")["invitation"], "--keep", TEAM)["request"]
         phone.ok("accept", self.root.ok("enroll", request, "--scope", TEAM, "--even-if-stale", "--yes")["welcome"])
         self.depot.meet(self.root)
@@ -103,6 +105,16 @@ class WithThePreviousRelease(ProcessTest):
 
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
+
+    @known_issue(10403, "it has waited for questions")
+    def test_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe(self):
+        self.assert_it_finishes_its_call_to_a_phone(30)
+        self.phone.stop()
+        shutil.rmtree(self.phone.dir / "store")
+        self.phone.serve()
+        reports = [self.depot.api("POST", "/v1/meetings", {"address": self.phone.address})[1] for _ in range(2)]
+        self.assertFalse(self.phone.ok("status")["confirmed"])
+        self.assertEqual((reports[1]["outcome"], reports[1]["unsettled"]), ("partial", []), "it has waited for questions")
 
     def test_its_removal_of_a_member_ends_the_yes_on_a_phone_of_another_region(self):
         self.begin(self.device("root"), Previous(self, "depot"))

@@ -1,6 +1,7 @@
 //! Promise 2: no complete meeting leaves a difference.
 
 pub mod busy;
+mod changing_spans;
 mod large_teams;
 pub mod no_room;
 pub mod partial_devices;
