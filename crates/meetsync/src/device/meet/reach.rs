@@ -184,13 +184,18 @@ struct BeforeCompaction {
 /// A revoked key, and the enrollment that has made it a member since, if the record is that.
 type Mark = (Key, Option<FactId>);
 
-/// Each record that revokes a key or makes a revoked key a member, and where it lies. The oldest comes first.
+/// Each record that revokes a member or makes a revoked key a member, and where it lies. The oldest comes first. The far more
+/// numerous subkeys are left out, since nobody is told whom their revocations have reached.
 fn marks(view: &View) -> Result<Vec<(Mark, Range<Position>)>> {
     let mut marks = Vec::new();
     for record in view.latest_revocations()? {
         let record = record?;
         let enrollment = record.fact.as_enrollment().map(|_| record.fact.id());
-        marks.extend(record.fact.subject().map(|key| ((key, enrollment), record.at..record.end())));
+        if let Some(key) = record.fact.subject()
+            && (view.is_revoked_member(&key)? || view.roots().contains(&key))
+        {
+            marks.push(((key, enrollment), record.at..record.end()));
+        }
     }
     marks.reverse();
     Ok(marks)
@@ -310,7 +315,12 @@ impl Device {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::fact::{Charter, Consent, Guardians, MembersSecret, SecretKey, Signer};
+    use crate::platform::MemoryDisk;
+    use crate::{Identity, Platform, Settings, WhenStale};
 
     fn met(sponsor: u8, number: usize) -> Proof {
         Proof {
@@ -323,6 +333,24 @@ mod tests {
             as_of: Some(Duration::ZERO),
             is_of_this_log: true.into(),
         }
+    }
+
+    #[test]
+    fn a_compaction_holds_no_subkeys_revocation_in_memory() {
+        let (root, secret) = (Arc::new(SecretKey::from_seed([1; 32])), MembersSecret::from_bytes([2; 32]));
+        let charter = Charter::new([root.key()], 0, &secret).sign(&*root, 0).unwrap();
+        let identity = Identity { signer: root, charter, chain: Vec::new(), members_secret: Some(secret) };
+        let platform = Platform::on(Arc::<MemoryDisk>::default());
+        let device = Device::found(platform, identity, Settings::default()).unwrap();
+        let [_, member] = [(3, Role::Subkey), (4, Role::Device)].map(|(seed, role)| {
+            let key = SecretKey::from_seed([seed; 32]);
+            let consent = Consent::sign(&key, device.network(), device.key(), Guardians::default()).unwrap();
+            device.enroll(consent, role, None, WhenStale::SignAnyway).unwrap();
+            device.revoke(&device.plan_revocation(key.key()).unwrap(), Vec::new()).unwrap();
+            key.key()
+        });
+        let held = device.before_compaction(&device.store().view().unwrap()).unwrap().positions;
+        assert_eq!(held.into_keys().collect_vec(), [(member, None)]);
     }
 
     #[test]
