@@ -22,10 +22,11 @@ def usual_seconds() -> dict[str, float]:
 
 
 def report(result: Result) -> None:
-    print(f"{'ok    ' if result.has_passed else 'FAILED'} {result.seconds:6.1f} s  {result.job.name}")
+    outcome = "skipped" if result.was_skipped else "ok" if result.has_passed else "FAILED"
+    print(f"{outcome:7} {result.seconds:6.1f} s  {result.job.name}")
     # A job that runs many tests counts them itself. What a single test prints matters only if it fails or is skipped.
     is_single_test = "--exact" in result.job.command
-    is_worth_reading = "... skipped" in result.output if is_single_test else result.job.kind in (Kind.REAL_TIME, Kind.COMPUTATION)
+    is_worth_reading = result.was_skipped if is_single_test else result.job.kind in (Kind.REAL_TIME, Kind.COMPUTATION)
     if result.output and (is_worth_reading or not result.has_passed):
         print(result.output.rstrip())
     sys.stdout.flush()
@@ -54,10 +55,13 @@ def main() -> int:
     failed = [result for result in results if not result.has_passed]
     for result in failed:
         print(f"\nFAILED: {result.job.name}", *result.output.splitlines()[-30:], sep="\n")
+    skipped = [result for result in results if result.was_skipped]
+    for result in skipped:
+        print(f"SKIPPED: {result.job.name}")
     for job in queue.waiting[:20]:
         print(f"NOT RUN: {job.name}, which needs: {', '.join(job.after)}")
     print(
-        f"\n{len(results) - len(failed)} passed, {len(failed)} failed, {len(queue.waiting)} not run,"
+        f"\n{len(results) - len(failed) - len(skipped)} passed, {len(failed)} failed, {len(skipped)} skipped, {len(queue.waiting)} not run,"
         f" in {time.monotonic() - queue.began:.0f} s. {TIMELINE} has the times."
     )
     return int(bool(failed or queue.waiting))

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 from .scheduling import Job, Kind
@@ -75,8 +76,15 @@ def tests_of_the_program() -> Iterator[Job]:
 def process_test(line: str) -> Iterator[Job]:
     name = line.strip()
     command = [str(TARGET / "processes/bin/python"), "-B", f"{PROCESS_TESTS}/run.py", "--exact", name]
-    after = (PREVIOUS,) if "previous_release" in name else ()
-    yield Job(f"processes {name}", command, Kind.REAL_TIME, after, environment={"MEETSYNC_PREVIOUS": str(PREVIOUS_PROGRAM)})
+    after = (PREVIOUS,) if name.partition(".")[0] in modules_with_previous_release() else ()
+    environment = {"MEETSYNC_PREVIOUS": str(PREVIOUS_PROGRAM)}
+    yield Job(f"processes {name}", command, Kind.REAL_TIME, after, environment=environment, if_skipped_prints=f"{name} ... skipped")
+
+
+@cache
+def modules_with_previous_release() -> set[str]:
+    """Their tests are skipped if they start before that program is built."""
+    return {file.stem for file in Path(PROCESS_TESTS).rglob("test_*.py") if "PREVIOUS" in file.read_text()}
 
 
 def jobs_for_artifact(line: str) -> Iterator[Job]:

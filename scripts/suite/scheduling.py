@@ -36,6 +36,8 @@ class Job:
     environment: dict[str, str] = field(default_factory=dict)
     # Without this text in its output the job has failed, since it cannot have run its test.
     must_print: str = ""
+    # With this text in its output the job has not failed, but its test has not run either.
+    if_skipped_prints: str | None = None
     # Gives the jobs that one line of the standard output adds. Such output is not kept.
     adds: Callable[[str], Iterable["Job"]] | None = None
 
@@ -48,6 +50,10 @@ class Result:
     seconds: float
     processor_seconds: float
     output: str
+
+    @property
+    def was_skipped(self) -> bool:
+        return self.has_passed and self.job.if_skipped_prints is not None and self.job.if_skipped_prints in self.output
 
 
 class Queue:
