@@ -28,3 +28,24 @@ Nothing, in the seeds of the table and in seeds 0 to 599, each as drawn, with `-
 
 Seed 912000334 fails as `Convergence`, with the old judges and library too. One device died in a call that brought a flood of revocations, and is then no witness for that subtree for good. Its only peer refuses about unknown keys, and the judge of the contract passes that.
 By the trace it has kept a name whose revocation nobody holds, as in seed 885001071. That was not confirmed, and no judge was changed for it.
+
+## After release 0.3.0
+
+Five more judges were known to be loose. No seed, workload or limit has changed. Nobody else has checked these changes.
+
+| judge | was excused | is excused now |
+| --- | --- | --- |
+| `unattended` | `not_kept` about any roster of another scope, for good once the device had met 0.2.0. It did not judge that refusal for `trusted` and `allowed`, and accepted any in the end | Only where the device need not know the key, the roster's conflict or a listed member's subkeys. After an old peer, until a meeting with a whole witness, or with any witness a period later. The same holds in the end |
+| `unattended` | `facts_missed` for good, after any full disk or loss | Until the meetings of one run span a period |
+| `unattended` | Any refusal for a full disk, also beside the default ballast, which a quarter of its daemons keep | Nothing, if the ballast had 32 MiB |
+| `judge/gap.py` | `facts_missed` without a peer, after damage to any file | Not after damage to the write-ahead log, the reserve or three caches, unless the second folder may lack names. Those were 117 of 242 runs on damage |
+| the lab | A meeting counted as complete while heads of other scopes were left | It counts as cut, unless a side began on an earlier release. Earlier figures for check 3 flatter fleets with partial devices, and were not measured again |
+| `scripts/test` | [Skipped tests counted as passed](../bugs/bug-12952-skipped-tests-counted-as-passed.md) | They are named and counted apart |
+
+**What they found.** Nothing new. Three runs of `unattended` had 22,936 refusals as `not_kept`, 1,597 as `facts_missed`, and 29 disks that were filled beside a ballast. One run showed bug 9900, as the old judge does. `--doctor` catches a lie for each of the two narrowed checks.
+`test_real_run.py` passed 48 fleets of 48, at a load of over 100. Two fleets of 150 s with twice the faults broke only the check that a device needs no operator after losing its store, as with the old judge.
+
+**Two wrong guesses.** The first rule for `not_kept` raised 55 alarms about kept teams. Each roster listed a member of another scope, whose subkey the key might have been, so the refusals were right.
+And the manual's "a disk in memory has no ballast" was taken to mean tmpfs. So the second run gave nearly all daemons the default ballast. It had 19 of those 29 full disks, and no refusal as `facts_missed`.
+
+**Still loose.** The history checker, the strict check and the lab switch the ballast off. Damage to the log, the index or the manifest still explains any `facts_missed`, since the record does not show whether the second folder had named a roster by then. A refusal that follows a repair in the same run is not judged.

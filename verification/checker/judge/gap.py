@@ -9,6 +9,8 @@ from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Call, History, R
 from .lost_rosters import surely_in_force
 
 HELD_BACK = "no roster that was held back from a full disk is passed over"
+# These files of a store hold no rosters, do not say where any are, and list no awaited facts.
+APART_FROM_ROSTERS = ("home", "reserve", "reach", "cards", "unattached")
 
 
 def check(history: History, findings: Findings) -> None:
@@ -48,7 +50,7 @@ def is_harm(item: Any) -> bool:
 def may_have_missed(history: History, call: Call) -> bool:
     """Whether `facts_missed` can be true. It is only for a question about a team."""
     run, peer = call.run, call.staleness.get("peer")
-    if call.op == "trusted" or not may_be_open(history, history.timelines[run.device], call.start, call.end, passes_on=False):
+    if call.op == "trusted" or not may_be_open(history, history.timelines[run.device], call.start, call.end, passes_on=False, by_peer=peer is not None):
         return False
     if peer is None:
         return True
@@ -104,16 +106,20 @@ def may_warn(history: History, run: Run, start: float, end: float) -> bool:
     return not (run.is_old or run.lacks_forgotten) and may_be_open(history, history.timelines[run.device], start, end, passes_on=True)
 
 
-def may_be_open(history: History, timeline: list[Any], start: float, end: float, passes_on: bool, waited: float = 0) -> bool:
-    """Goes back from `start` to the last cause, for one period with room. A backup brings back the wait of its own time."""
+def may_be_open(history: History, timeline: list[Any], start: float, end: float, passes_on: bool, by_peer: bool = True, waited: float = 0) -> bool:
+    """Goes back from `start` to the last cause, for one period with room. A backup brings back the wait of its own time.
+
+    Any damage can end a meeting with facts unstored. A gap that is not `by_peer` needs rosters that have no name."""
     for place, item in reversed(list(enumerate(timeline))):
         if not isinstance(item, Run):
             if item.get("kind") == "restore" and item["t"] < start:
                 backups = (at for at, each in enumerate(timeline[:place]) if not isinstance(each, Run) and each.get("copy") == item["copy"])
-                if may_be_open(history, timeline[:next(backups, 0)], start, end, passes_on, waited):
+                if may_be_open(history, timeline[:next(backups, 0)], start, end, passes_on, by_peer, waited):
                     return True
         elif item.start <= end:
-            if item.on_damage or item.follows_loss and may_lack_names(timeline[:place]):
+            if any(by_peer or not file.startswith(APART_FROM_ROSTERS) for file in item.damaged_files):
+                return True
+            if (item.on_damage or item.follows_loss) and may_lack_names(timeline[:place]):
                 return True
             since = max(last_without_room(item, end), last_warned(history, item, start) if passes_on else 0)
             waited += time_between_meetings(item, since, start)

@@ -107,6 +107,7 @@ class Run:
         self.death = self.stop = None
         self.linked_at = math.inf
         self.on_damage = self.is_old = self.lacks_forgotten = False
+        self.damaged_files = ()
         self.follows_loss = False  # it is the first after a wipe or a restore
         self.is_sealed = False  # at its start, the store's seal named a mount in which it had had its second word
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
@@ -335,13 +336,13 @@ class History:
 
 
 def mark_damage(timeline):
-    damaged = replaced = False
+    damaged, replaced = (), False
     for item in timeline:
         if isinstance(item, Run):
-            item.on_damage, item.follows_loss, replaced = damaged, replaced, False
+            item.on_damage, item.damaged_files, item.follows_loss, replaced = bool(damaged), damaged, replaced, False
         elif item["event"] == "emptied" or item.get("kind") in ("wipe", "restore"):
             replaced = True
         elif item.get("kind") in DAMAGE:
-            damaged = True
+            damaged += (item.get("file", ""),)
         elif item["event"] == "examined" or item.get("kind") == "new disk":
-            damaged = False
+            damaged = ()

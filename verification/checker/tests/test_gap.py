@@ -71,6 +71,9 @@ class Wiped(Witnesses):
             self.call("b", "meetings", WHOLE, address="r")
             self.time += 100
         self.note("fault", device="b", **self.said("the loss", {"kind": "wipe"}))
+        if self.said("it is mended", False):
+            self.start("b", *FIRST)
+            self.note("examined", device="b")
         self.start("b", *FIRST)
         self.call("b", "meetings", WHOLE, address="r")
         self.ask("b", "roster", stale("facts_missed", peer=None), None, team="t")
@@ -81,6 +84,13 @@ class Gap(unittest.TestCase):
         for was_old in True, False:
             found = judge([Wiped({"it ran 0.2.0": was_old}).events], 0.001, [reasons]).violations
             self.assertEqual(any("facts_missed" in each for each in found.get(reasons.REASON, ())), not was_old)
+
+    def test_damage_explains_it_only_where_rosters_can_be_lost_without_a_name(self):
+        for file, was_old, is_explained in ("facts-0", False, True), ("awaited", False, True), ("home-1", True, True), ("home-1", False, False), ("reserve", False, False):
+            story = Wiped({"it ran 0.2.0": was_old, "the loss": {"kind": "flip", "file": file}, "it is mended": True})
+            found = judge([story.events], 0.001, [contract, reasons]).violations
+            for promise in HONEST, reasons.REASON:
+                self.assertEqual(any("facts_missed" in each for each in found.get(promise, ())), not is_explained, file)
 
     def test_after_an_upgrade_only_the_old_second_folder_explains_it(self):
         restore = {"kind": "restore", "copy": "old"}

@@ -179,6 +179,11 @@ class Daemon:
         with contextlib.suppress(OSError), (self.disk / "filler").open("ab") as filler:
             os.posix_fallocate(filler.fileno(), 0, max(1, shutil.disk_usage(self.disk).free - leave))
 
+    def ballast_bytes(self) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return sum(file.stat().st_size for file in (self.folder / "store").glob("ballast-*"))
+        return 0
+
     def free(self) -> None:
         (self.disk / "filler").unlink(missing_ok=True)
 

@@ -1,7 +1,12 @@
 """Falsifies a real record in many ways at once, and requires the judge to raise the right alarm at a falsified event for each."""
 from collections.abc import Callable
 
-from .judge import LOSSES_OF_THE_STORE, Event, Judge
+from .judge import FACTS_MISSED, NOT_KEPT, Judge
+from .waits import LOSSES_OF_THE_STORE, Event
+
+
+def refusal(reason: str) -> Event:
+    return {"error": {"code": "stale", "stale": {"reason": reason}}}
 
 
 def lie(events: list[Event], judge: Judge) -> list[str]:
@@ -60,9 +65,9 @@ def lie(events: list[Event], judge: Judge) -> list[str]:
     pick(calls, lambda call: call.get("is_spoiled"), "promise 1: a spoiled fact is refused")["reply"]["results"][0]["result"] = "stored"
     pick(calls, lambda call: call["path"] == "audit" and call["n"].startswith("laggard"),
          "promise 10: whole devices end with the same verdicts")["reply"]["verdicts_digest"] = "0" * 64
-    pick(rosters, lambda call: call["is_final"], "promise 10: it answers in the end")["reply"] = {"error": {"code": "stale", "stale": {"reason": "expired"}}}
-    pick(rosters, lambda call: judge.devices[call["n"]].keeps(call["args"]["team"]),
-         "promise 12: a roster is not_kept only in another scope, after a conflict or an old peer")["reply"] = {"error": {"code": "stale", "stale": {"reason": "not_kept"}}}
+    pick(rosters, lambda call: call["is_final"], "promise 10: it answers in the end")["reply"] = refusal("expired")
+    pick(rosters, lambda call: not judge.may_not_know(judge.devices[call["n"]], call), NOT_KEPT)["reply"] = refusal("not_kept")
+    pick(rosters, lambda call: last_loss(call) and not judge.waits.may_have_gap(call), FACTS_MISSED)["reply"] = refusal("facts_missed")
     pick(current, lambda event: event.get("is_whole") and len(judge.devices[event["n"]].lives) == 1,
          "promise 1: an acknowledged fact outlasts a restart")["ids"].pop(1)
 

@@ -16,6 +16,8 @@ from .facts import Signer
 REGIONS = ("north", "south", "east")
 FAULTS = ("kill", "kill", "stop", "pause", "cut", "compact", "full", "full", "full", "backup", "wipe", "old-store", "old-store", "new-disk", "old-folder")
 QUIET_TEAMS_PER_REGION, KEYS_IN_A_BURST = 40, 40
+# Twice the part that is kept for revocations.
+AMPLE_BALLAST_BYTES = 32 << 20
 
 
 def in_parallel(work: Callable[[Daemon], object], daemons: list[Daemon]) -> None:
@@ -177,7 +179,9 @@ class Fleet:
             daemon.cut(False)
             return
         elif kind == "full":
-            note()
+            # The judge lets a disk excuse nothing whose ballast is ample.
+            kind = "full beside a ballast" if daemon.ballast_bytes() >= AMPLE_BALLAST_BYTES else kind
+            note(kind=kind)
             daemon.fill(random.choice([0, 0, 60_000, 3_000_000, 16_800_000]))
             time.sleep(random.uniform(3, 12))
             if random.random() < 0.5:

@@ -6,16 +6,14 @@ import collections
 import math
 from bisect import bisect_right
 from dataclasses import dataclass, field
-from typing import Any
 
 from .facts import ENROLLMENT, ID_DIGITS, REVOCATION, ROSTER, Fact
 from .knowledge import Answer, Facts, Log, View
+from .waits import LOSSES_OF_BOTH, LOSSES_OF_THE_STORE, ROUNDING, Event, Waits
 
-Event = dict[str, Any]
 QUESTIONS, SIGNINGS = ("trusted", "allowed", "roster"), ("enrollments", "revocations", "rosters")
-LOSSES_OF_THE_STORE, LOSSES_OF_BOTH = ("wipe", "old-store"), ("new-disk", "old-folder")
-# Ages and the ends of meetings are given in whole seconds.
-ROUNDING = 1.5
+NOT_KEPT = "promise 12: not_kept is said only of what the device need not know"
+FACTS_MISSED = "promise 12: facts_missed lasts one period after a full disk or a loss"
 
 
 @dataclass
@@ -42,7 +40,6 @@ class Device:
     # When each fault that lasts began, and when each last ended.
     began: dict[str, float] = field(default_factory=dict)
     ended: dict[str, float] = field(default_factory=dict)
-    first_met_old: float = math.inf
     # The rosters that it has lost or declined, as a log and its time, and until when it must wait for them.
     missed: list[tuple[Log, float, float]] = field(default_factory=list)
 
@@ -64,13 +61,10 @@ class Judge:
         self.counts, self.alarms = collections.Counter[str](), collections.defaultdict[str, list[Event]](list)
         self.devices, self.by_key = collections.defaultdict[str, Device](Device), dict[str, Device]()
         self.spoiled, self.audits = set[str](), dict[str, Event]()
-        old = {event["key"] for event in events if event["e"] == "start" and event["is_old"]}
+        self.waits = Waits(events, self.period)
         for event in events:
             if event["e"] == "arrivals":
                 self.devices[event["n"]].listings.append(event)
-            elif event["e"] == "meeting" and event["report"]["peer"] in old:
-                device = self.devices[event["n"]]
-                device.first_met_old = min(device.first_met_old, event["ended"] - event["report"]["millis"] / 1000)
         steps = {"start": self.start, "stopped": self.stop, "fault": self.suffer, "over": self.recover, "arrivals": self.take_listing,
                  "meeting": self.meet, "call": self.take_call}
         for event in events:
@@ -205,13 +199,11 @@ class Judge:
             who = "a laggard" if "laggard" in call["n"] else "a whole device" if device.keeps("") else "a kept team" if device.keeps(team) else "another scope"
             self.counts[f"rosters, {who}: {reason or 'answered'}"] += 1
         if call["is_final"]:
-            self.check("promise 10: it answers in the end", reason in (None, "not_kept"), call)
-        if reason == "not_kept" and call["path"] == "roster":
-            states = self.states(device, call)
-            is_true = not device.keeps(team) and (not states or device.first_met_old < call["t"] or any(view.roster(team)[1] for view in states))
-            self.check("promise 12: a roster is not_kept only in another scope, after a conflict or an old peer", is_true, call)
+            self.check("promise 10: it answers in the end", not reason or reason == "not_kept" and self.may_not_know(device, call), call)
+        if reason == "not_kept":
+            self.check(NOT_KEPT, self.may_not_know(device, call), call)
         elif reason == "facts_missed":
-            self.check("promise 12: facts_missed follows a full disk or a loss", device.was("full", 0) or len(device.lives) > 1, call)
+            self.check(FACTS_MISSED, call["path"] != "trusted" and self.waits.may_have_gap(call), call)
         elif not reason:
             roster = reply.get("roster")
             said = reply["answer"] in ("trusted", "allowed") if call["path"] != "roster" else roster and (roster["version"], frozenset(roster["members"]))
@@ -219,6 +211,25 @@ class Judge:
             self.check_revocations(device, call, said)
             self.check_age(device, call)
             self.check_answer(device, call, said)
+
+    def may_not_know(self, device: Device, call: Event) -> bool:
+        """A partial device keeps every admin and device, and the heads of all teams."""
+        key, team = call["args"].get("key"), call["args"].get("team")
+        is_other_scope = team is not None and not device.keeps(team)
+
+        def is_unknown(view: View) -> bool:
+            if key and not any(view.is_live(fact) and (fact.role != "subkey" or device.keeps(fact.scope)) for fact in self.facts.enrollments[key]):
+                return not view.is_revoked(key)
+            roster, is_below_conflict = view.roster(team or "")
+            members = roster[1] if roster else frozenset()
+            if is_other_scope:
+                return is_below_conflict or bool(key) and key not in members
+            # The key may also be a subkey of a listed member from another scope.
+            return key not in members and bool(key) and any(
+                view.is_live(fact) and not device.keeps(fact.scope) for member in members for fact in self.facts.enrollments[member])
+
+        states = self.states(device, call)
+        return not device.keeps("") and (not states or any(map(is_unknown, states)) or is_other_scope and self.waits.may_await_whole_witness(call))
 
     def check_revocations(self, device: Device, call: Event, said: Answer) -> None:
         if key := call["args"].get("key"):
