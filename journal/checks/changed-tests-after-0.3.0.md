@@ -61,6 +61,15 @@ The first five had one reader besides their author, who read the code and ran no
 | `nor_in_a_provisioning` passes over four runs that open the gap | **Weaker.** It is open as bug 11024 |
 | Three process tests expect the new words of the refusal, with the version. `test_earlier_keys.py` meets a peer before it asks. `own-answer.test.js` waits for the exact heading, since "If it is revoked" matched too | Not read |
 
+## Two judges of the real run
+
+Someone who wrote neither change judged both kept records with the judges before and after `4ec2a8ce`, and read the calls and the library's code. Each record fails before, and has no violation after.
+
+| change | verdict |
+| --- | --- |
+| A revocation that was not yet listed when the call began does not extend what a stream owes ([12558](../bugs/bug-12558-an-event-is-skipped-in-the-real-run.md)) | **Accepted.** The old judge was wrong. The stream told of place 77 and left its cursor at 74, so a reader that goes on still gets the revocation at 75. The library tells such a revocation in a batch of its own, which moves no cursor. The manual's promise is about going on from the cursor, and all up to the cursor is still owed. The excuse also covers a revocation that was committed during the call, or that no peer brought. The record has no time for each event and does not say who brought a fact, so it cannot tell those apart. Either hides a skipped event only until the cursor passes it |
+| A status that names the fallen witness under `partly_stale` is no answer on its word ([12559](../bugs/bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md)) | **Accepted.** The old judge was wrong, since the manual lists `witness_untrusted` as a reason that refuses only some questions. The new one demands that reason, that witness, and a false `answers_own_team`, and lets no further question pass. But a recruit is asked only about its witness, so no real run shows that it refuses about other keys. Only the doctored story tests that |
+
 ## The promises
 
 | change | verdict |
