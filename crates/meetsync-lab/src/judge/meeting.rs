@@ -103,12 +103,18 @@ pub struct Observation<'a> {
     flooded: FactSet,
     /// The accepted facts that a side still lacks at the end.
     pub(super) missing: FactSet,
+    /// The same for the live heads of scopes that not both keep.
+    heads_left: FactSet,
 }
 
 impl<'a> Observation<'a> {
     /// If a side was in other meetings too, or was handed facts meanwhile, this one answers only for what the two
     /// held when it began.
     pub fn new(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
+        let ([a, b], keys) = (&sides, sides.each_ref().map(|side| side.key));
+        let heads =
+            script.heads_left(keys, &a.after, &b.before) | script.heads_left(keys, &b.after, &a.before);
+        let heads_left = script.live_among(heads, &(&a.after | &b.after));
         let is_overlapped = !sides.iter().all(|side| side.was_alone);
         let owed =
             is_overlapped.then(|| sides[0].offered(&script.catalog) | sides[1].offered(&script.catalog));
@@ -125,7 +131,7 @@ impl<'a> Observation<'a> {
         let flooded = (script.flooders.iter())
             .filter(|flooder| sides.iter().any(|side| flooder.has_reached(&side.after)))
             .fold(FactSet::new(), |flooded, flooder| flooded | &flooder.subtree);
-        Self { script, sides, call, flooded, missing }
+        Self { script, sides, call, flooded, missing, heads_left }
     }
 
     pub fn record(&self, meeting: &Meeting) -> MeetingRecord {
@@ -179,7 +185,7 @@ impl<'a> Observation<'a> {
             Outcome::Cut
         } else if is_refused(self.standing(a, b)) || is_refused(self.standing(b, a)) {
             Outcome::Refused
-        } else if self.missing.is_empty() {
+        } else if self.missing.is_empty() && self.heads_left.is_empty() {
             Outcome::Complete
         } else if self.is_synced() {
             Outcome::Partial
@@ -191,7 +197,7 @@ impl<'a> Observation<'a> {
     /// What each side still lacks, in words. A flood's facts are given as an example only if nothing else is missing.
     pub fn describe_missing(&self) -> String {
         let describe = |(side, peer): (&Side, &Side)| {
-            let lacks = self.script.lacking(&side.after, &peer.after) & &self.missing;
+            let lacks = self.script.lacking(&side.after, &peer.after) & (&self.missing | &self.heads_left);
             let example = self.script.catalog.describe((&lacks - &self.flooded).min().or(lacks.min())?);
             Some(format!("{} lacks {} facts, such as {example}", self.name(side), lacks.len()))
         };
@@ -286,7 +292,7 @@ impl<'a> Observation<'a> {
     }
 
     fn is_synced(&self) -> bool {
-        self.missing.is_subset(&self.flooded)
+        self.missing.is_subset(&self.flooded) && self.heads_left.is_subset(&self.flooded)
     }
 
     pub(super) fn name(&self, side: &Side) -> &str {

@@ -147,6 +147,21 @@ impl Script {
         heads_among(&self.catalog, (facts - &kept - &self.junk) & &self.possible_heads) | kept
     }
 
+    /// The heads of scopes that not both keep, which `giver` held at link-up, and which `taker` neither holds nor has
+    /// replaced. A release that is earlier compares none.
+    pub fn heads_left(&self, keys: [KeyRef; 2], taker: &FactSet, giver: &FactSet) -> FactSet {
+        let kinds = keys.map(|key| self.kind_of(key));
+        if !kinds.into_iter().any(Kind::is_partial) || kinds.contains(&Kind::Earlier) {
+            return FactSet::new();
+        }
+        let both = ((taker | giver) & &self.possible_heads) - &self.junk;
+        let of_other_scopes = &both - self.kept_by_both(keys, &both);
+        if of_other_scopes.is_subset(taker) {
+            return FactSet::new();
+        }
+        heads_among(&self.catalog, of_other_scopes) - taker
+    }
+
     pub fn scopes_kept_by(&self, kind: Kind) -> &[ScopeRef] {
         if let Kind::Partial(set) = kind { &self.keeps[set].scopes } else { &[ScopeRef::ALL] }
     }

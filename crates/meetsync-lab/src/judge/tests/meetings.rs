@@ -264,3 +264,17 @@ fn a_partial_device_is_owed_its_scope_and_every_admin_and_device() {
     assert!(["version 1", "subkey", "by the thief", "d5 revoked"].into_iter().all(is_owed));
     assert!(!is_owed("admin as subkey"));
 }
+
+#[test]
+fn a_meeting_with_a_partial_device_is_cut_until_the_heads_of_other_scopes_have_crossed() {
+    let keep =
+        |header: &mut crate::scenario::Header| _ = header.keep.insert("r0/t0".into(), vec!["d0".into()]);
+    let judge = Judge::with(keep);
+    let outcome = |before, crossed| record(&judge.watch(before, crossed, Claim::Partial)).outcome;
+    let both: &[&str] = &["version 1", "version 2"];
+    assert_eq!(outcome([&[], both], &[]), Outcome::Cut);
+    assert_eq!(outcome([&[], both], &["version 1"]), Outcome::Cut);
+    assert_eq!(outcome([&[], both], &["version 2"]), Outcome::Complete);
+    assert_eq!(outcome([&["version 2"], &["version 1"]], &[]), Outcome::Cut);
+    assert_eq!(outcome([&["version 2"], both], &[]), Outcome::Complete);
+}
