@@ -128,7 +128,7 @@ The first three digits of a seed give its build. "Contract" says whether the con
 | 105501557 `--resuming` | passes | A follower agrees on a matching fingerprint, and its reply is never sent. The judge waits for the reply. **Read from the trace** | the judge's |
 | 105000892 `--behind` | promise 10 | The last questions find a flipped bit, and the device is given no time to repair it. With one more round the seed passes | the judge's |
 | 104500328 `--behind` | promise 1 | The simulator did not see a device sign a fact of over 16 KB, and called it forged | the simulator's, mended |
-| 106301152 `--at-home` | passes | At the default caps, one side gives up a meeting that has stopped moving, and the other is still open after 161 s. Both had had slow or failed reads. **Not traced** | not known |
+| 106301152 `--at-home` | passes | At the default caps, one side gives up a meeting that has stopped moving, and the other is still open after 161 s. Both had had slow or failed reads. It was traced later, as [bug 12951](../bugs/bug-12951-the-simulator-counted-no-time-for-names.md) | the judge's |
 | 106402101 `--bulletins` | promise 10 | As bug 9902: the device asks for revocations again, after damage beside a write-ahead log of 4 bytes. **Partly traced** | probably a tiny cap |
 | 106601988 `--partial` | promise 10 | Two roots are each other's only witnesses, and both have had disk trouble. One refuses a roster, and the judge does not wait. With one more period the seed passes. It fails on the release's build too. **Partly traced** | probably the judge's |
 

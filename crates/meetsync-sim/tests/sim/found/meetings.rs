@@ -191,3 +191,34 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_excuses_its_timeout() -> 
     assert_eq!(link.outcomes(), [Outcome::Cut; 2]);
     Ok(())
 }
+
+/// The names of unattached revocations are progress too. After a slow opening they earn many seconds without any fact.
+#[test]
+fn a_link_that_falls_silent_after_names_is_given_up_in_the_time_that_they_have_earned() -> Checked {
+    let mut lengths = Vec::new();
+    for bytes in (2000..4000).step_by(250) {
+        let mut script = Script::new(0);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let admin = GENESIS.member("admin-a");
+        for node in &mut nodes {
+            let gone = |n| script.enroll(admin, &format!("{}-{n}", node.member.name), Role::Device);
+            let revocations = Vec::from_iter((0..30).map(|n| admin.revoke_on(0, &gone(n), &[])));
+            script.env.registry.register(&revocations);
+            node.add(&[&admin.chain[..], &revocations].concat())?;
+        }
+        let faults = LinkFaults { stall: Some((bytes, Duration::from_secs(3600))), ..LinkFaults::default() };
+        let mut link = Link::open(&mut nodes, [0, 1], faults, &script.env, script.rng.fork())?.unwrap();
+        let (time, mut pause) = (&script.env.time, Some(Duration::from_secs(20)));
+        let began = time.now();
+        time.advance(Duration::from_secs(8));
+        while link.is_open() {
+            let has_moved = link.step(&mut nodes)?;
+            let pause = pause.take_if(|_| link.has_admitted(0) && link.has_admitted(1));
+            time.advance(pause.unwrap_or(Duration::from_secs((!has_moved).into())));
+        }
+        assert_eq!(link.outcomes(), [Outcome::Cut; 2]);
+        lengths.push(time.now() - began);
+    }
+    assert!(lengths[0] + Duration::from_secs(5) < lengths[lengths.len() - 1], "{lengths:?}");
+    Ok(())
+}
