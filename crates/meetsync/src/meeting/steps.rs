@@ -81,10 +81,13 @@ impl Meeting {
         if self.common.channel.is_confirmed() {
             tracing::debug!(%failure, peer = ?self.common.channel.peer(), "a meeting failed");
         }
-        self.common.report.reason.get_or_insert_with(|| failure.to_string());
-        if self.common.report.outcome == Outcome::Cut {
-            self.common.report.fault.get_or_insert(failure.fault());
+        let report = &mut self.common.report;
+        // One that has run to its end has its reason already.
+        let has_left_subtrees = !report.unsettled.is_empty() && report.reason.is_none();
+        if report.outcome == Outcome::Cut || (report.outcome == Outcome::Partial && has_left_subtrees) {
+            report.fault.get_or_insert(failure.fault());
         }
+        report.reason.get_or_insert_with(|| failure.to_string());
         if let Some(exchange) = self.state.exchange_mut() {
             self.common.uncompared_digests = exchange.take_uncompared_digests();
             self.common.waiting.extend(exchange.take_held());

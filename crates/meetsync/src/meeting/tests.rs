@@ -80,3 +80,26 @@ fn a_new_device_swaps_unattached_revocations_early_with_a_sponsor_of_release_0_2
 fn control_it_does_with_one_of_this_release() {
     assert!(begins_a_round_for_its_briefing(true));
 }
+
+/// Without a fault, the schedule and the daemon would take it for a meeting that has run to its end.
+#[test]
+fn a_meeting_that_stalls_with_one_subtree_left_blames_the_link() {
+    let mut fixture = Fixture::new();
+    let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
+    let exchange = Exchange::new(&host, fixture.parameters(Side::Dialer), Default::default()).unwrap();
+    meeting.state = State::Exchanging(Exchanging::new(exchange));
+    let admin = crate::fact::Key([7; 32]);
+    let left = address::Tier::Rest.subtree(&[host.view().unwrap().roots()[0], admin].into_iter().collect());
+    let rest = address::Spans::from_iter([left]).gaps(&address::everything()).collect::<Vec<_>>();
+    let agreed = rest.iter().map(|span| Message::Agreed { span: WireSpan::of(span), vouches: true });
+    for message in [Message::Unattached(message::UnattachedMessage::Same)].into_iter().chain(agreed) {
+        meeting.common.waiting.push_back(message);
+        meeting.run_step(&host, |meeting| meeting.handle_next(&host).map(drop));
+    }
+    assert_eq!(meeting.common.report.fault, None);
+
+    fixture.now += Duration::from_secs(3600);
+    meeting.run_step(&fixture.host(), |_| Ok(()));
+    let Report { outcome, unsettled, fault, .. } = meeting.common.report;
+    assert_eq!((outcome, unsettled, fault), (Outcome::Partial, vec![admin], Some(Fault::Link)));
+}
