@@ -30,6 +30,8 @@ pub struct Queue<Call> {
 struct State<Call> {
     /// Each with the chain of its key.
     served: Vec<(Vec<Key>, Call)>,
+    /// Those of them that went in at a standstill.
+    let_in_late: Vec<Call>,
     waiting: FairCap<Key, Waiting<Call>>,
     moved_at: Instant,
 }
@@ -49,8 +51,12 @@ impl<Call> Waiting<Call> {
 
 impl<Call: Clone + PartialEq> Queue<Call> {
     pub fn new(places: usize, most_waiting: usize) -> Self {
-        let state =
-            State { served: Vec::new(), waiting: FairCap::new(most_waiting), moved_at: Instant::now() };
+        let state = State {
+            served: Vec::new(),
+            let_in_late: Vec::new(),
+            waiting: FairCap::new(most_waiting),
+            moved_at: Instant::now(),
+        };
         Self { places, state: Mutex::new(state) }
     }
 
@@ -72,16 +78,22 @@ impl<Call: Clone + PartialEq> Queue<Call> {
     }
 
     /// Gives up the place of `call` if a caller waits that has had none, and returns whether it has. It must then
-    /// [wait](Self::wait_in_line) again. It stays if the places are overfull, since their holders may be stalling.
+    /// [wait](Self::wait_in_line) again. It stays if it went in at a standstill and the places are still overfull,
+    /// since their holders may be stalling.
     pub fn step_back(&self, call: &Call) -> bool {
         let mut state = self.state.lock();
-        let is_wanted = state.served.len() <= self.places && state.has_newcomer();
+        let must_stay = state.served.len() > self.places && state.let_in_late.contains(call);
+        let is_wanted = !must_stay && state.has_newcomer();
         let Some(place) = state.served.iter().position(|(_, other)| is_wanted && other == call) else {
             return false;
         };
         let (chain, call) = state.served.remove(place);
         // Its place is filled first, which leaves room for it to wait.
         self.fill_places(&mut state);
+        if state.waiting.is_full() {
+            state.served.push((chain, call));
+            return false;
+        }
         let defers_until = Some(Instant::now() + LONGEST_DEFERENCE);
         self.join(&mut state, chain, Waiting { defers_until, ..Waiting::new(call) });
         true
@@ -103,7 +115,7 @@ impl<Call: Clone + PartialEq> Queue<Call> {
             // Only the first to wake finds that the queue has stood still.
             let stands_still_at = state.moved_at + LONGEST_STANDSTILL;
             if stands_still_at <= Instant::now() {
-                state.serve_next();
+                state.end_standstill();
             } else {
                 wake.wait_until(&mut state, stands_still_at);
             }
@@ -115,21 +127,34 @@ impl<Call: Clone + PartialEq> Queue<Call> {
     pub fn leave(&self, call: &Call) {
         let mut state = self.state.lock();
         state.served.retain(|(_, other)| other != call);
+        state.let_in_late.retain(|other| other != call);
         self.fill_places(&mut state);
     }
 
     fn fill_places(&self, state: &mut State<Call>) {
-        while (state.served.len() < self.places || state.is_held_up_by_one_key()) && state.serve_next() {}
+        while state.serve_next(|state, chain| state.served.len() < state.places_for(chain, self.places)) {}
     }
 }
 
-impl<Call> State<Call> {
-    /// Whether one key has over half of the places, as no honest one has, and another waits. That one is then
-    /// [next](Self::serve_next), and the places at most double.
-    fn is_held_up_by_one_key(&self) -> bool {
-        let places = self.served.iter().map(|(chain, _)| &chain[..]).counts();
-        let holder = places.into_iter().find(|(_, count)| 2 * count > self.served.len());
-        holder.is_some_and(|(holder, _)| self.waiting.origins().any(|chain| chain != holder))
+impl<Call: Clone> State<Call> {
+    /// How many may be served for the caller with this `chain` to go in. Beside a subtree that has a quarter of the `places`,
+    /// one that has fewer gets further ones. Their number halves with each level below the regions, so a thief's own keys
+    /// cannot take those of the callers outside her subtree.
+    fn places_for(&self, chain: &[Key], places: usize) -> usize {
+        let is_outnumbered = |depth: &usize| {
+            let siblings = self.served.iter().filter(|(other, _)| other.starts_with(&chain[..*depth]));
+            let held = siblings.map(|(other, _)| other.get(*depth)).counts();
+            let own = held.get(&chain.get(*depth)).copied().unwrap_or(0);
+            held.into_values().any(|count| count > own.max(places / 4).max(1))
+        };
+        let depth = (0..=chain.len()).find(is_outnumbered);
+        places + depth.map_or(0, |depth| places >> depth.saturating_sub(1))
+    }
+
+    fn end_standstill(&mut self) {
+        if self.serve_next(|_, _| true) {
+            self.let_in_late.extend(self.served.last().map(|(_, call)| call.clone()));
+        }
     }
 
     /// Whether a caller waits that has not stepped back, and whose key has no place.
@@ -139,8 +164,8 @@ impl<Call> State<Call> {
         waiting.any(|(chain, one)| one.defers_until.is_none() && !has_place(chain))
     }
 
-    /// Lets in the oldest caller of the subtree that has the fewest places, level by level.
-    fn serve_next(&mut self) -> bool {
+    /// Lets in the oldest caller of the subtree that has the fewest places, level by level, if there `is_room` for its chain.
+    fn serve_next(&mut self, is_room: impl Fn(&Self, &[Key]) -> bool) -> bool {
         let (has_newcomer, now) = (self.has_newcomer(), Instant::now());
         let defers = |one: &Waiting<Call>| has_newcomer && one.defers_until.is_some_and(|until| now < until);
         let waiting = self.waiting.origins().enumerate().zip(self.waiting.entries());
@@ -154,7 +179,9 @@ impl<Call> State<Call> {
             candidates.retain(|(_, chain)| chain.get(depth) == quietest);
             served.retain(|chain| chain.get(depth) == quietest);
         }
-        let Some(&(index, _)) = candidates.first() else { return false };
+        let Some(&(index, _)) = candidates.first().filter(|(_, chain)| is_room(self, chain)) else {
+            return false;
+        };
         let (chain, Waiting { call, wake, .. }) = self.waiting.take(index);
         self.served.push((chain, call));
         self.moved_at = Instant::now();
@@ -209,9 +236,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "each waits for a standstill")] // Known issue: bug 8900.
     fn so_do_the_keys_of_a_stolen_admin() {
         assert_eq!(left_waiting(4, 30), [20, 0], "each waits for a standstill");
+    }
+
+    /// How many of 30 callers from another region wait, once so many stolen admins' keys have taken all that they can.
+    fn left_waiting_beside(regions: u8) -> usize {
+        let queue = Queue::new(64, 512);
+        let mut state = queue.state.lock();
+        let mut call = |keys: [u8; 4]| {
+            queue.join(&mut state, keys.map(|byte| Key([byte; 32])).into(), Waiting::new(keys));
+        };
+        (0..240).for_each(|number| call([0, 1 + number % regions, 0, number / 64]));
+        (0..30).for_each(|device| call([0, 99, 0, device]));
+        state.waiting.origins().filter(|chain| chain[1].0[0] == 99).count()
+    }
+
+    #[test]
+    fn her_further_keys_do_not_take_the_places_of_other_regions() {
+        assert_eq!([1, 2].map(left_waiting_beside), [0, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "each waits for a standstill")] // Known issue: bug 8900.
+    fn nor_do_those_of_thieves_in_many_regions() {
+        assert_eq!(left_waiting_beside(8), 0, "each waits for a standstill");
     }
 
     /// Calls 0 and 1 have the two places, and the `others` wait, each with the key of that number.
@@ -260,7 +309,18 @@ mod tests {
     fn nobody_steps_back_for_a_key_that_has_a_place_or_while_the_places_are_overfull() {
         assert!(!with_callers(&[(2, 1)]).step_back(&0));
         let queue = with_callers(&[(2, 2), (3, 3)]);
-        assert!(queue.state.lock().serve_next() && !queue.step_back(&2));
+        queue.state.lock().end_standstill();
+        assert!(queue.callers() == [3, 1] && !queue.step_back(&2));
+    }
+
+    /// On slow links the first wave takes over a second to get its revocations.
+    #[test]
+    fn but_one_that_has_had_a_place_of_its_own_does_after_a_standstill() {
+        let queue = with_callers(&[(2, 2), (3, 3)]);
+        queue.state.lock().end_standstill();
+        assert!(queue.step_back(&0));
+        queue.leave(&1);
+        assert_eq!(queue.waiting(), [0]);
     }
 
     #[test]
