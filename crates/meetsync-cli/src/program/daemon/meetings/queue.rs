@@ -22,6 +22,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// For so long, a caller that has stepped back lets others go first. So no stream of callers keeps it from finishing.
 const LONGEST_DEFERENCE: Duration = Duration::from_secs(10);
 
+/// So many further places go to callers from outside the subtrees that hold the others. Their workers' descriptors still
+/// fit within 1,024.
+const MOST_FURTHER: usize = 64;
+
 pub struct Queue<Call> {
     places: usize,
     state: Mutex<State<Call>>,
@@ -148,7 +152,7 @@ impl<Call: Clone> State<Call> {
             held.into_values().any(|count| count > own.max(places / 4).max(1))
         };
         let depth = (0..=chain.len()).find(is_outnumbered);
-        places + depth.map_or(0, |depth| places >> depth.saturating_sub(1))
+        places + depth.map_or(0, |depth| places.min(MOST_FURTHER) >> depth.saturating_sub(1))
     }
 
     fn end_standstill(&mut self) {
@@ -249,7 +253,20 @@ mod tests {
         };
         (0..240).for_each(|number| call([0, 1 + number % regions, 0, number / 64]));
         (0..30).for_each(|device| call([0, 99, 0, device]));
+        assert!(state.served.len() <= 64 + MOST_FURTHER);
         state.waiting.origins().filter(|chain| chain[1].0[0] == 99).count()
+    }
+
+    /// Each place is allowed memory and descriptors.
+    #[test]
+    fn however_uneven_the_subtrees_are_the_further_places_are_bounded() {
+        let queue = Queue::new(128, 512);
+        let mut state = queue.state.lock();
+        for call in 0..500_usize {
+            let chain = (0..5).map(|depth| Key([u8::from(call / 100 == 5 - depth); 32])).collect();
+            queue.join(&mut state, chain, Waiting::new(call));
+        }
+        assert_eq!(state.served.len(), 128 + MOST_FURTHER);
     }
 
     #[test]
