@@ -5,4 +5,5 @@ pub mod allowances;
 pub mod dead_subtrees;
 pub mod floods;
 pub mod going_round;
+pub mod many_regions;
 pub mod notices;
