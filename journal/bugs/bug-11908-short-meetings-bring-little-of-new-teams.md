@@ -1,6 +1,6 @@
 # Bug 11908: short meetings bring next to nothing of a few hundred new teams
 
-Status: open (stall). If a device lacks a few hundred new teams, its first short meetings on a weak link store almost nothing of what is sent. It catches up in the end, after about twice as many meetings. Give it one long meeting, or import a bundle.
+Status: fixed.
 
 **Found by** an independent check of the limits, on real daemons of release 0.3.0.
 
@@ -8,4 +8,4 @@ A device lacked 400 teams of 16. In its first 8 meetings of 3 s it stored 4% of 
 
 **Cause.** Rosters are sent ahead of their members' enrollments, and name those members by prefixes that the receiver cannot resolve. Each retry queues behind all other teams' first attempts. The next meeting guesses in the same way.
 
-**Not fixed.** No fix has been attempted yet. After the first such failure, a meeting could spell the members out.
+**Fix.** This is [bug 12550](bug-12550-short-meetings-bring-nothing-of-new-teams.md), which has the fix, its cost and its test. This file was left open by mistake. The check's script passes: 60% of the facts that were sent are stored, against 68% in its control.

@@ -13,6 +13,17 @@ Status: open (stall). If hundreds of devices call one depot over links of a few 
 
 **Cause.** A caller steps back unless it has already brought a fact. Its removals and revoked subkeys come only after the first questions, which wait for the revocations.
 
-**Not fixed.** A caller could keep its place until the first answers show that it carries nothing. That was not tried. The change stays, since the revocations of devices come first.
+**Not fixed.** To keep a caller's place until its removals have crossed would delay the other callers' revocations of devices, which come first.
+
+**Tried.** In [a patch](bug-12553-a-second-step-back.patch), a caller steps back once more when the first answers are in and its removals and revoked subkeys have crossed. So the notices of all callers wait for the removals of all. 250 real daemons called a depot over links of 7 s, in two alternating runs each, at a load of 50 to 80:
+
+| left behind | without | with |
+| --- | --- | --- |
+| phones without all 300 revocations, of 250 | 119, 90 | 152, 95 |
+| phones without the removal, of 250 | 112, 102 | 119, 114 |
+| the carriers' removals, of 25 | 9, 9 | 7, 7 |
+| the carriers' revoked subkeys, of 25 | 15, 13 | 14, 11 |
+
+That is no clear gain, and it needs 1 MiB for each caller that waits the second time. It was not kept. The depot was short of processor time in all four runs, so a quiet machine might show more.
 
 **Test.** None that shows it at will.

@@ -20,7 +20,8 @@ fn network(regions: usize, teams: usize) -> Network {
     let mut net = Network::new();
     net.coordinators = (0..regions).map(|region| net.admin(&net.root, &format!("r{region}"))).collect();
     let team = |number: usize| {
-        let admin = net.admin(&net.coordinators[number % regions], &format!("r{}/t{number}", number % regions));
+        let admin =
+            net.admin(&net.coordinators[number % regions], &format!("r{}/t{number}", number % regions));
         let devices = Vec::from_iter((0..5).map(|_| net.enroll(&admin, Role::Device)));
         [vec![admin], devices].concat()
     };
@@ -72,6 +73,12 @@ fn nor_do_many_of_them_beside_floods_in_two_tiers() {
     assert_honest_facts_cross(1300, THIEVES, |net, team| revocations(net, &team[3], JUNK));
 }
 
+#[test]
+#[should_panic(expected = "reached at Some")] // Known issue: bug 11910.
+fn nor_do_a_few_beside_ten_floods_of_revoked_devices() {
+    assert_honest_facts_cross(300, THIEVES, |net, team| revocations(net, &team[0], JUNK));
+}
+
 /// One team's surge is taken for a flood. It must get on all the same, and the whole must take no longer for that.
 #[test]
 fn a_surge_moves_beside_a_backlog_and_the_link_does_not_idle() {
@@ -92,7 +99,8 @@ fn a_surge_moves_beside_a_backlog_and_the_link_does_not_idle() {
 /// Each region has a third of the difference, and none of them is a flood.
 #[test]
 fn history_waits_for_the_heads_in_an_even_backlog_of_few_regions() {
-    let weak = Speed { byte: 4 * Speed::STANDARD.byte, round_trip: Duration::from_millis(120), ..Speed::STANDARD };
+    let weak =
+        Speed { byte: 4 * Speed::STANDARD.byte, round_trip: Duration::from_millis(120), ..Speed::STANDARD };
     let net = network(3, 240);
     let (dialer, listener) = net.pair(&net.filler(4000));
     [&dialer, &listener].into_iter().for_each(|device| give(device, &net.filler(4500)));

@@ -26,6 +26,8 @@ pub(super) struct Backlog {
     largest_part: u64,
     /// Some subtree differs far more than its neighbours.
     pub has_flood: bool,
+    /// The first answer has divided the subkeys and rosters, and no part of those is taken for a flood.
+    pub is_even: bool,
     has_asked_behind_begin: bool,
     /// How many items this link surely carries in a short meeting, and whether more subkeys and rosters differ.
     pub surely_carried: u64,
@@ -68,9 +70,10 @@ impl Leader {
         self.backlog.is_large
     }
 
-    /// Whether the backlog is large even without its largest subtree. One thief's flood cannot bring that about.
+    /// Whether the backlog is large even without its largest subtree, if that may be one thief's flood.
     pub fn is_backlog_spread(&self, host: &Host) -> bool {
-        self.backlog.differing - self.backlog.largest_part > host.caps().heads_from
+        let Backlog { differing, largest_part, is_even, .. } = self.backlog;
+        differing - if is_even { 0 } else { largest_part } > host.caps().heads_from
     }
 
     /// Whether it is time to compare heads. They count only along with the admins' slots. So the

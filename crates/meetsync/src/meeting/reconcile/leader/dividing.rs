@@ -103,6 +103,7 @@ impl Leader {
         // Further down, a busy team stands out in any backlog of history.
         let shows_floods = task.level == 1 || task.tier() <= Tier::Members;
         self.backlog.has_flood |= shows_floods && tasks.iter().any(|part| part.is_flood && part.stands_out);
+        self.backlog.is_even |= asked.is_first_beyond_members() && !tasks.iter().any(|part| part.is_flood);
         // Nothing paces these messages, and the follower keeps only so many. So the others are asked about.
         empty.drain(MAX_AGREED_UNASKED.min(empty.len())..).for_each(|task| self.push(task));
         for task in empty {
