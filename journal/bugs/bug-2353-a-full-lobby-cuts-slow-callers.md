@@ -30,3 +30,17 @@ Its tests are `five_hundred_callers_fit_within_the_usual_limit_on_open_files` an
 ## Back among the known issues
 
 This case was listed under what no system can do. Only the half that needs a thief was judged forced.
+
+## 500 real callers within 1,024 open files
+
+500 daemons called one depot at once, whose hard limit was 1,024 open files. Fifty of them carried news too. Each row is one run on a busy machine, with the optimised build that has the second fix.
+
+| link | the depot's cores | revocations at the depot | callers left without them | carried revocations left behind |
+| --- | --- | --- | --- | --- |
+| 250 kbit/s, 600 ms, not cut | 4 | 200 | 0 | 0 |
+| 250 kbit/s, 300 ms, not cut | 1 | 300, and 500 other facts | 1 | 0 |
+| 1,000 kbit/s, 100 ms, cut after 3 s | 4 | 40 | 411 | 46 of 200 |
+
+The depot's log shows no cut for memory or for a descriptor. In the last row the links ended first. In the second, the crowd took 42 s, and the one caller most likely waited for 30 s of them. Reading the queue for that showed [bug 12700](bug-12700-nobody-steps-back-after-a-standstill.md), which is fixed. That run was not repeated afterwards, so it is not shown that the fix ends it.
+
+A depot that needs over 30 s for the first parts of all meetings still loses callers, who give up after that time themselves.

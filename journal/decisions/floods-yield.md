@@ -64,3 +64,4 @@ Where the thieves have filled their allowances, 300 facts crossed within 21 roun
 - An honest surge in one team, beside a backlog in the teams around it, gets an eighth of the link until those have been asked about. The link does not idle for that.
 - Like floods of rosters in all regions look like an even backlog, so heads go first. That takes two or three round trips.
 - Three of the mixed cases are slower than before, by 6 to 12 round trips, and a fourth by 5. Whether that holds for other seeds was not measured.
+- The tables were not measured again after [the last change](../bugs/bug-11903-an-even-backlog-is-taken-for-a-flood.md) to when heads are due.

@@ -53,6 +53,6 @@ At a load of 100 to 200, the link carried a quarter to two thirds of its usual b
 
 ## What is left
 
-- A network of up to three regions always looks lopsided, so history is not limited there. A backlog in one subtree gets heads only after 128,000 bytes, which a weak link does not carry in one meeting.
+- A network of up to three regions always looked lopsided, [until floods were told by the median](floods-yield.md). A backlog in one subtree gets heads only after 128,000 bytes, which a weak link does not carry in one meeting.
 - Conflicts below the roster in force are flagged only once the history has crossed.
 - The design judge's `check_heads` failed seeds 7210110 and 7220024 of `--behind` (2 of 250 in an independent check), which that check took for false alarms. The leader answers on rosters that it has just agreed, and the judge learns of that only from the next message. [It now reads that message first.](../checks/five-failing-seeds.md)
