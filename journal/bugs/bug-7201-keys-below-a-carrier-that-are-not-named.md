@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md): see [the last section](#the-first-message).
+Status: fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md).
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 

@@ -9,9 +9,9 @@ A peer names at most 256 revoked keys in a full subtree, and otherwise says only
 A peer's word is followed up in the same meeting, and is forgotten once it has been.
 
 1. The account comes with fingerprints of its unnamed subtrees. If they equal the device's own, it awaits nothing.
-2. Otherwise it writes the wait as before. Last in the meeting it has the peer list the keys there, and probes for those that it neither holds nor awaits for good (`meeting/leftovers/key_search.rs`).
+2. Otherwise it writes the wait as before. Last in the meeting it has the peer list the keys there, and asks for those that it neither holds nor awaits for good (`meeting/leftovers/key_search.rs`).
 3. Each revocation that comes is kept as a quiet one, or awaited without a time limit. Those rules are not new.
-4. It asks about each such span again. If nothing is lacking then, that peer's report ends (`ingest/awaited/reports.rs`). So a probe that fails, or a write that is declined, leaves the wait.
+4. It asks about each such span again. If nothing is lacking then, that peer's report ends (`ingest/awaited/reports.rs`). So a request that fails, or a write that is declined, leaves the wait.
 
 ## Options
 

@@ -11,7 +11,7 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Subtree;
-use crate::store::address::Span;
+use crate::store::address::{self, Span};
 
 pub struct Accounts {
     salt: [u8; 32],
@@ -33,8 +33,8 @@ pub enum Reply {
     Say(MarkerMessage),
     /// Send the enrollments of these markers.
     Serve(Vec<ShortId>),
-    /// Ask for the revocations of these keys.
-    Probe(Vec<ShortId>),
+    /// Send the enrollments of these keys that lie in the span, although the peer has no room.
+    ServeKeys(Span, Vec<ShortId>),
 }
 
 impl Accounts {
@@ -114,9 +114,13 @@ impl Accounts {
             MarkerMessage::Ask(span) => self.asked.push((span.resolve()?, Listing::Markers)),
             MarkerMessage::AskKeys(span) => self.asked.push((span.resolve()?, Listing::Keys)),
             MarkerMessage::Keys(List(keys)) => {
-                let lacked = self.key_search.hear_keys(host, &keys)?;
+                let request = self.key_search.hear_keys(host, &keys)?;
                 self.note_listed(host, &keys)?;
-                return Ok(Some(Reply::Probe(lacked)));
+                return Ok(request.map(Reply::Say));
+            }
+            MarkerMessage::WantKeys(markers, List(keys)) => {
+                let enrollments = address::shifted(&markers.resolve()?, 1);
+                return Ok(Some(Reply::ServeKeys(enrollments, marker_search::few_keys(&keys)?.into())));
             }
             MarkerMessage::Parts(parts) if self.key_search.is_asking() => {
                 self.key_search.hear_parts(&host.view()?, &parts.0)?

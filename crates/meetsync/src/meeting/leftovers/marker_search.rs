@@ -19,7 +19,7 @@ use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Address, Span, Spans, Tier};
 use crate::store::sums::Counts;
-use crate::store::{self, Item, Subtree, SubtreeSet, View};
+use crate::store::{self, EnrollmentFilter, Item, Subtree, SubtreeSet, View};
 
 /// Its number on the wire.
 pub const NUMBER: u8 = 68;
@@ -47,6 +47,8 @@ pub enum MarkerMessage {
     AskKeys(WireSpan),
     /// The first bytes of these.
     Keys(List<ShortId>),
+    /// The sender lacks the revocations of these keys, and wants each with its enrollments in this span.
+    WantKeys(WireSpan, List<ShortId>),
 }
 
 /// The side that has room.
@@ -92,11 +94,6 @@ impl MarkerSearch {
             has_just_wanted: false,
             has_skipped: false,
         }
-    }
-
-    /// One that keeps so many questions open from the start.
-    pub fn with_window(salt: &[u8; 32], window: usize, caps: &Caps) -> Self {
-        Self { window, ..Self::new(salt, window, caps) }
     }
 
     pub fn add(&mut self, subtree: &Subtree) {
@@ -161,10 +158,15 @@ impl MarkerSearch {
         for mark in few(listed)? {
             lacked.extend(view.items_named(mark)?.is_empty().then_some(*mark));
         }
-        self.window = if lacked.is_empty() { self.most_asked.min(self.window + 1) } else { 1 };
+        self.resize_window(!lacked.is_empty());
         self.has_just_wanted |= !lacked.is_empty();
         self.follow_up(start);
         Ok(lacked)
+    }
+
+    /// To be called for each list.
+    pub fn resize_window(&mut self, is_any_lacked: bool) {
+        self.window = if is_any_lacked { 1 } else { self.most_asked.min(self.window + 1) };
     }
 
     /// If no other question is left to follow what was wanted, it asks about a span that holds nothing.
@@ -255,4 +257,21 @@ pub fn enrollments(view: &View, mark: &ShortId) -> store::Result<Vec<Item>> {
     let is_of_enrollment =
         |item: &Item| Tier::of(&item.address).holds_markers() && !address::chain_at(&item.address).is_empty();
     Ok(view.items_named(mark)?.into_iter().filter(is_of_enrollment).map(Item::into_enrollment).collect())
+}
+
+/// Refuses a list of keys that is too long.
+pub fn few_keys(keys: &[ShortId]) -> Result<&[ShortId]> {
+    if keys.len() <= MAX_LISTED_KEYS { Ok(keys) } else { Err(Failure::Protocol("it lists too many keys")) }
+}
+
+/// What to send for a wanted key, if it is revoked: its live enrollments. Each takes the revocation along.
+pub fn enrollments_of_key(view: &View, name: &ShortId) -> store::Result<Vec<Item>> {
+    let mut items = Vec::new();
+    for revoking in view.revoking_any(name)? {
+        let Some(key) = revoking?.fact.revoked_key() else { continue };
+        for link in view.live_enrollments(&key, EnrollmentFilter::ANY, view.caps().further_enrollments)? {
+            items.extend(view.mark_at(&link.fact, link.at)?.map(Item::into_enrollment));
+        }
+    }
+    Ok(items)
 }
