@@ -220,6 +220,8 @@ impl Fleet {
     fn end_round(&mut self) -> Checked {
         self.bury_the_dead();
         self.links.clear();
+        // A meeting ends the refusals of a cut one only if the clock shows it to have begun later.
+        self.time.advance(std::time::Duration::from_nanos(1));
         let present: Vec<usize> =
             (0..self.phones.len()).filter(|index| !self.phones[*index].is_away).collect();
         present.iter().for_each(|index| self.phones[*index].heal());
