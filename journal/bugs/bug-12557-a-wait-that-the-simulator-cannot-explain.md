@@ -8,6 +8,6 @@ In 2 of 500 new seeds of the simulator, a device refused a question about a key 
 
 **Cause.** In both seeds the device had lost its list of awaited facts, and then awaits revocations in every subtree that may have been full ([bug 11913](bug-11913-awaited-revocations-are-lost-with-their-list.md)). A debugger showed that rule at work in each. In the first the file was cut short. In the second its reads failed again and again at a start while other files could be read, which counts as damage. The judge had not been taught the rule.
 
-**Fix.** The judge allows that refusal only after harm to that file, or a start on a disk that fails. The named key's subtree must have been raised, have declined a fact, or have used three quarters of its least allowance.
+**Fix.** The judge allows that refusal only after harm to that file, or a start on a disk that fails. The named key's subtree must have been raised, have declined a fact, or have used three quarters of its least allowance at some time. The device remembers that even once those facts are lost, as seed 277 of `--at-home` showed.
 
 **Test.** `a_wait_after_a_damaged_list_has_a_cause` runs both seeds. The first no longer reaches the case, since the meetings' bytes have changed. The second fails with the old judge.
