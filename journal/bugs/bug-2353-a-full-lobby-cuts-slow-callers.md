@@ -41,6 +41,6 @@ This case was listed under what no system can do. Only the half that needs a thi
 | 250 kbit/s, 300 ms, not cut | 1 | 300, and 500 other facts | 1 | 0 |
 | 1,000 kbit/s, 100 ms, cut after 3 s | 4 | 40 | 411 | 46 of 200 |
 
-The depot's log shows no cut for memory or for a descriptor. In the last row the links ended first. In the second, the crowd took 42 s, and the one caller most likely waited for 30 s of them. Reading the queue for that showed [bug 12700](bug-12700-nobody-steps-back-after-a-standstill.md), which is fixed. That run was not repeated afterwards, so it is not shown that the fix ends it.
+The depot's log shows no cut for memory or for a descriptor. In the last row the links ended first. In the second, the crowd took 42 s, and the one caller most likely waited for 30 s of them. Reading the queue for that showed [bug 12700](bug-12700-nobody-steps-back-after-a-standstill.md), which is fixed. With that fix, one more such run left nobody behind, although a less optimised depot needed 50 s. It cut 44 callers after their revocations had crossed. The machine was quieter, and one run does not prove the cause.
 
 A depot that needs over 30 s for the first parts of all meetings still loses callers, who give up after that time themselves.
