@@ -11,7 +11,7 @@ A peer's word is followed up in the same meeting, and is forgotten once it has b
 1. The account comes with fingerprints of its unnamed subtrees. If they equal the device's own, it awaits nothing.
 2. Otherwise it writes the wait as before. Last in the meeting it has the peer list the keys there, and asks for those that it neither holds nor awaits for good (`meeting/leftovers/key_search.rs`).
 3. Each revocation that comes is kept as a quiet one, or awaited without a time limit. Those rules are not new.
-4. It asks about each such span again. If nothing is lacking then, that peer's report ends (`ingest/awaited/reports.rs`). So a request that fails, or a write that is declined, leaves the wait.
+4. It asks about each such span again. If nothing is lacking then, that peer's report of that version of its markers ends (`ingest/awaited/reports.rs`). So a request that fails, or a write that is declined, leaves the wait.
 
 ## Options
 
@@ -41,4 +41,5 @@ Each revocation crosses once. A thief can have up to 32 KB of keys listed in a m
 
 - The lists were expected to fit the 20 KB that a test allows for a repeated meeting. They took it to 22.7 KB. So the account also has a version, and a whole device remembers its last 1,024 finished searches, each with its peer. A version must not count across peers, since a liar could give an honest peer's and list nothing.
 - Verified revocations were taken to outlast any handover. [They did not](../bugs/bug-12650-a-late-handover-ends-a-lasting-wait.md).
+- A peer's later agreement or search was taken to show all that it had reported. [It may have lost markers since](../bugs/bug-12670-a-wiped-carrier-ends-a-wait.md).
 - The rule was meant to delete some of the kinds of wait. It deletes none: a cut meeting and a peer of release 0.3.0 still leave only a word.

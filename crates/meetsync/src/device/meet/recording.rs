@@ -8,8 +8,6 @@ use itertools::Itertools;
 use crate::device::{Device, Error};
 use crate::freshness::CalledRevoked;
 use crate::meeting::{Agreement, OwnChains, Warning};
-use crate::store::Subtree;
-use crate::store::address::Tier;
 use crate::trust::Trust;
 
 impl Device {
@@ -134,12 +132,6 @@ impl Device {
         if let Some(peer) = agreement.witness.last().filter(|_| agreement.has_all_of_witness) {
             self.0.ledger.note_all_received(trust, *peer, *as_of, lacked)?;
             self.0.ledger.end_held_back(*peer, *as_of, &agreement.spans, &agreement.skipped);
-        }
-        if let Some(peer) = agreement.witness.last() {
-            let is_agreed = |it: &Subtree| {
-                Tier::MARKERS.iter().all(|tier| agreement.spans.gaps(&tier.subtree(it)).next().is_none())
-            };
-            self.0.ledger.end_reports(*peer, is_agreed);
         }
         if agreement.is_exhaustive || !agreement.only_unvouched.is_empty() {
             self.0.ledger.note_full_witness(trust, *as_of, lacked)?;

@@ -3,6 +3,9 @@
 //! A peer that has too many revoked keys to name says only in which subtree they lie, and a liar could say the same. The
 //! device waits there for one period. It also fetches the revocations, and keeps each one or awaits it
 //! without a time limit. Once it has done that for all of a peer's, that peer's report adds nothing.
+//!
+//! A peer can lose markers and keep their revocations, as after a wipe. So a search ends only the report of the very
+//! markers that it has gone through, which their version shows. Any other report ends by time.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -21,8 +24,8 @@ const MAX_SHOWN: usize = 1024;
 pub(super) enum Ground {
     #[default]
     Unknown,
-    /// Only these peers' reports of these subtrees.
-    Reports(BTreeSet<(Key, Subtree)>),
+    /// Only these peers' reports of these subtrees, each with the version of its markers there.
+    Reports(BTreeSet<(Key, (Subtree, [u8; 16]))>),
     /// Verified revocations below more sponsors than the list has places for.
     TooManySponsors,
 }
@@ -83,7 +86,7 @@ impl Ledger {
     /// Each revocation that `peer` has in these subtrees is now held, or awaited without a time limit.
     pub(crate) fn note_shown(&self, peer: &Subtree, shown: &[(Subtree, [u8; 16])]) {
         let Some(key) = peer.last().filter(|_| !shown.is_empty()) else { return };
-        self.end_reports(*key, |reported| shown.iter().any(|(subtree, _)| subtree.holds(reported)));
+        self.end_reports(*key, shown);
         for name in shown.iter().filter_map(|(subtree, version)| self.name_of_search(peer, subtree, version))
         {
             let all = &mut *self.awaited.shown.lock();
@@ -99,8 +102,8 @@ impl Ledger {
         Some(FactId::of(&postcard::to_stdvec(&(view.generation(), peer, subtree, version)).ok()?))
     }
 
-    /// Forgets the reports by `peer` of each subtree of which it `has_shown` all its revoked keys.
-    pub(crate) fn end_reports(&self, peer: Key, has_shown: impl Fn(&Subtree) -> bool) {
+    /// Forgets the reports by `peer` of the markers that it has `shown`.
+    fn end_reports(&self, peer: Key, shown: &[(Subtree, [u8; 16])]) {
         let has_reports = |fact: &Awaited| matches!(fact.ground, Ground::Reports(_));
         if !self.awaited.list.lock().facts.iter().any(has_reports) {
             return;
@@ -112,7 +115,7 @@ impl Ledger {
         self.awaited.change(|list| {
             list.facts.retain_mut(|fact| {
                 let Ground::Reports(reports) = &mut fact.ground else { return true };
-                reports.retain(|(by, subtree)| !(*by == peer && has_shown(subtree) && is_live(subtree)));
+                reports.retain(|(by, it)| !(*by == peer && shown.contains(it) && is_live(&it.0)));
                 !reports.is_empty()
             })
         });

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::ingest::{Evidence, MAX_NAMED_KEYS, SAMPLE_FACTS};
+use crate::ingest::{Evidence, MAX_NAMED_KEYS, RevokedKeys, SAMPLE_FACTS};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::keeps::Keeps;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
@@ -172,13 +172,13 @@ impl LeftBehind {
             let spans = Tier::MARKERS.map(|tier| tier.subtree(&subtree)).into_iter().enumerate();
             let differing = spans.filter(|it| !is_known && differs(it)).map(|(_, span)| span).collect_vec();
             if !differing.is_empty() {
-                awaited.push((subtree.clone(), None));
+                awaited.push((subtree.clone(), RevokedKeys::Unnamed(theirs.map(|it| it.version))));
             }
             leads.without_room.extend(theirs.map(|it| (subtree, it.version, differing)));
         }
         // A read that fails must not lose the note.
         let unplaced = keys_to_fetch(host, &without_room);
-        let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
+        let named = without_room.into_iter().map(|(subtree, keys)| (subtree, RevokedKeys::Named(keys.0)));
         host.ledger.await_revocations(
             awaited.into_iter().chain(named),
             Evidence::Passing,

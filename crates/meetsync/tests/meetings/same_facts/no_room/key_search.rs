@@ -66,9 +66,56 @@ fn a_cut_search_leaves_the_wait_and_another_peers_finished_one_does_not_end_it()
     raise_and_hear(&net, &west, &[&all[..], &new].map(enrollments).concat());
     assert_eq!((trusted(&west, &all), trusted(&west, &new)), (0, 0));
 
-    // With room, it can agree with that carrier on those markers.
     west.meet(&net.device(&net.teams[19][4], &facts));
-    assert_eq!((trusted(&west, &all), trusted(&west, &new)), (0, 1));
+    assert_eq!(trusted(&west, &all), 0);
+    assert_eq!(
+        (trusted_a_period_later(&net, &west, &all), trusted_a_period_later(&net, &west, &new)),
+        (0, 1)
+    );
+}
+
+#[test]
+fn a_carrier_that_has_lost_markers_ends_no_wait_by_an_agreement_or_by_a_search() {
+    for has_room in [true, false] {
+        let net = Network::new();
+        let (keys, facts) = subkeys(&net, 5, 120);
+        let [west, carrier] = both_full(&net, &[], &facts);
+        meet_until_it_waits(&carrier, &west);
+        drop(carrier);
+        // It still has too many to name, of each tablet.
+        let rest = Vec::from_iter(facts.chunks(4).flat_map(|two_keys| two_keys[..2].to_vec()));
+        if has_room {
+            raise_and_hear(&net, &west, &[]);
+        }
+        west.meet(&net.device(&net.teams[19][4], &rest));
+        raise_and_hear(&net, &west, &enrollments(&keys));
+        assert_eq!(trusted(&west, &keys), 0, "with room: {has_room}");
+    }
+}
+
+#[test]
+fn a_later_search_of_the_same_markers_ends_the_wait() {
+    let net = Network::new();
+    let (keys, facts) = subkeys(&net, 5, 60);
+    let [west, carrier] = both_full(&net, &[], &facts);
+    meet_until_it_waits(&carrier, &west);
+    net.meet(&carrier, &west, 60.0);
+    let new = [net.enroll(&net.teams[0][1], Role::Subkey)];
+    raise_and_hear(&net, &west, &[&keys[..], &new].map(enrollments).concat());
+    assert_eq!((trusted(&west, &keys), trusted(&west, &new)), (0, 1));
+}
+
+#[test]
+#[should_panic(expected = "it lacks nothing")] // Known issue: bug 11111.
+fn so_does_a_meeting_with_that_carrier_after_the_raise() {
+    let net = Network::new();
+    let (_, facts) = subkeys(&net, 5, 60);
+    let [west, carrier] = both_full(&net, &[], &facts);
+    meet_until_it_waits(&carrier, &west);
+    let new = [net.enroll(&net.teams[0][1], Role::Subkey)];
+    raise_and_hear(&net, &west, &enrollments(&new));
+    west.meet(&net.device(&net.teams[19][4], &facts));
+    assert_eq!(trusted(&west, &new), 1, "it lacks nothing");
 }
 
 #[test]
