@@ -2,7 +2,7 @@
 import math
 from collections import Counter
 from functools import cache, reduce
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from operator import or_
 
 from .durability import is_cut_short
@@ -187,22 +187,36 @@ def may_be_heard(history: History, run: Run, id: str, earlier: Holding, later: H
 
 def check_orphans(history, findings, run, earlier, later, orphans):
     """The revocation of a key with no live enrollment comes only in a full meeting, or in a datagram.
-    If no enrollment of its key is held, it needs room. If one is, or one of a signer that has fallen, a refused peer may hand it over too."""
+    If no enrollment of its key is held or was compacted, it needs room. If one is, or one of a signer that has fallen, a refused peer may hand it over too."""
+    paid = later.mask | compacted_before(history, run)
     if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
         def is_by_fallen(id):
             signer = history.views[id]["author"] if id in history.views else None
             state = history.items.of(run, later)
             return history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask & (state.cut_off | state.ended)
-        orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask and not is_by_fallen(id)]
+        orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & paid and not is_by_fallen(id)]
     unheard = [id for id in orphans if not may_be_heard(history, run, id, earlier, later)]
     may_swap = any(visit.start <= later.time and earlier.time <= visit.end for visit in run.contacts)
     findings.count("orphans taken from peers", len(orphans))
     findings.require(may_swap or not unheard, TAKEN, run, f"took {unheard[:3]} from a peer, though their keys had no live enrollment")
     enrollments, mask = history.catalog.enrollments, history.numbering.mask
-    unpaid = (id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask)
+    unpaid = (id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & paid)
     for signer, count in Counter(history.views[id]["author"] for id in unpaid if id in history.views).items():
         room = ORPHANS_BY_ONE_SIGNER + (0 if mask(enrollments.get(signer, ())) & earlier.mask else ORPHANS_BY_UNKNOWN_SIGNERS)
         findings.require(count <= room, TAKEN, run, f"took {count} orphans that {signer} signed")
+
+
+@cache
+def compacted_before(history: History, run: Run) -> int:
+    """What its store may have held when it was compacted. A backup brings that list back, and an empty store has none."""
+    held = ever = 0
+    for item in takewhile(lambda item: item is not run, history.timelines[run.device]):
+        if isinstance(item, Run):
+            held |= seen_around(history, item) | taken_unseen(history, item) if item.compacted_at < math.inf else 0
+            ever |= held
+        elif item["event"] == "emptied" or item.get("kind") in ("new disk", "restore"):
+            held = ever if item.get("kind") == "restore" else 0
+    return held
 
 
 def this_and_previous(history, run):
