@@ -545,7 +545,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2002](bug-2002-a-read-only-snapshot-stopped-the-device.md) | Making a snapshot read-only stopped the device | fixed |
 | [2003](bug-2003-a-store-replaced-under-the-daemon.md) | A daemon whose store was replaced acknowledged into deleted files | fixed |
 | [2011](bug-2011-the-way-back-forgets-revocations.md) | The way back to 0.1.0 forgets revocations on a device with `never_restored` | fixed |
-| [2012](bug-2012-the-home-uses-up-the-room.md) | An upgrade with 25 MB free stops the answers | partly fixed |
+| [2012](bug-2012-the-home-uses-up-the-room.md) | An upgrade with 25 MB free stops the answers | fixed. An upgrade with under 20 MB free still ends in the reserve, as any disk does that is so full. |
 | [2013](bug-2013-a-consent-is-dated-1970.md) | `fleet` says that a team last signed 57 years ago | fixed |
 | [2014](bug-2014-compact-hides-a-removal.md) | After `compact`, a rescue put back a tablet that a revoked admin had dropped | fixed |
 | [2015](bug-2015-a-second-bundle-does-not-catch-up.md) | `import A B` does not catch up from B if A had a pending fact | fixed |
@@ -890,7 +890,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
 | [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
-| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md): see [the last section](#the-first-message). |
+| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md). |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | fixed |
 | [7300](bug-7300-a-full-disk-makes-a-false-hole.md) | A full disk after a repair or a provisioning opened the gap | fixed |
 | [7301](bug-7301-the-status-misses-a-witnesss-gap.md) | The status misses a refusal that a witness's gap causes | fixed |
@@ -912,13 +912,13 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
 | [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
-| [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (stop) |
+| [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (cost) |
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
 | [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | fixed. [Bug 11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) is what remains. |
 | [10400](bug-10400-a-summary-fits-every-head.md) | The summary of the roster names fitted every head | fixed. |
 | [10401](bug-10401-provision-advises-a-confirmed-device.md) | `provision` asks for a confirmed device's snapshot when it has just been given one | open (cost) |
 | [10402](bug-10402-one-message-below-a-revoked-key.md) | One message of facts below a revoked key can leave after the revocation | open (cost) |
-| [10403](bug-10403-a-meeting-with-a-busy-phone-leaves-admins-unsettled.md) | A meeting with a busy partial device leaves some admins' subtrees unsettled | open (stall) |
+| [10403](bug-10403-a-meeting-with-a-busy-phone-leaves-admins-unsettled.md) | A depot of release 0.2.0 reports unsettled admins after it has dialed an unconfirmed phone | open (stall) |
 | [10404](bug-10404-a-wiped-device-reads-much-in-an-idle-meeting.md) | A wiped device made 10,836 reads in a meeting that moved nothing | open (cost) |
 | [10800](bug-10800-heads-take-every-short-meeting.md) | Heads take every short meeting of a device that cannot answer yet | fixed before any release. A device that could not answer about all teams compared heads ahead of other facts in every meeting. If those were too short for that, it caught up far more slowly or not at all. |
 | [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost with the manifest | fixed. |
@@ -980,7 +980,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11212](bug-11212-a-move-keeps-one-file-of-names.md) | A move of the second copy keeps only one folder's names of rosters | fixed. |
 | [11213](bug-11213-abandon-folder-leaves-no-second-copy.md) | `abandon-folder` leaves the device with no second copy | fixed. |
 | [11214](bug-11214-root-fills-an-ext4.md) | If a program of root fills an ext4, the ballast makes no room | open (stall) |
-| [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses facts unnoticed | open (wrong yes) |
+| [11215](bug-11215-a-second-folder-that-makes-no-file.md) | A second folder that takes no write and makes no file misses facts unnoticed | fixed for a folder that can still rename a file. The rest is [bug 12852](bug-12852-a-read-only-second-folder.md). |
 | [11300](bug-11300-a-finished-meeting-leaves-heads-behind.md) | A finished meeting leaves heads behind | fixed. |
 | [11301](bug-11301-honest-teams-wait-behind-a-thiefs-page.md) | Honest teams wait behind a thief's page of heads | fixed. |
 | [11302](bug-11302-phones-vouch-where-heads-passed-them-by.md) | Phones vouch where heads have passed them by | fixed. |
@@ -1040,15 +1040,15 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11806](bug-11806-the-iroh-example-holds-back-records-from-a-clock-ahead.md) | The iroh example holds back the records of a device whose clock is ahead | open (stall) |
 | [11807](bug-11807-a-leavers-revocation-ends-a-wait.md) | A leaver's revocation ends the wait for revocations in a full subtree below her | fixed. |
 | [11808](bug-11808-a-report-is-forgotten-with-its-chain.md) | The report of a revoked key was forgotten once its chain was cut off | fixed. |
-| [11900](bug-11900-a-request-panics-without-a-thread.md) | A request to an idle daemon panics if no thread can be started | open (stall) |
-| [11901](bug-11901-an-audit-panics-without-a-thread.md) | An audit panics if no thread can be started | open (cost) |
+| [11900](bug-11900-a-request-panics-without-a-thread.md) | A request to an idle daemon panics if no thread can be started | fixed. |
+| [11901](bug-11901-an-audit-panics-without-a-thread.md) | An audit panics if no thread can be started | fixed. |
 | [11902](bug-11902-a-phone-does-not-dial-for-a-removal.md) | A partial device does not dial its peers for another scope's removal | fixed. |
-| [11903](bug-11903-an-even-backlog-is-taken-for-a-flood.md) | An even backlog is taken for a flood, so history does not wait for the heads | open (stall) |
+| [11903](bug-11903-an-even-backlog-is-taken-for-a-flood.md) | An even backlog is taken for a flood, so history does not wait for the heads | fixed. |
 | [11904](bug-11904-heads-start-again-at-the-first-page.md) | Heads start again at the first page in each meeting | fixed. |
 | [11905](bug-11905-harmless-rosters-push-removals-off-the-list.md) | Rosters that drop nobody push real removals off the list of the latest | fixed. |
 | [11906](bug-11906-a-team-in-conflict-waits-for-the-backlog.md) | A team whose highest version is in conflict waits for the whole backlog | fixed. |
 | [11907](bug-11907-turnover-makes-meetings-grow.md) | Ordinary turnover makes the cost of a meeting grow with the store | fixed. |
-| [11908](bug-11908-short-meetings-bring-little-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | open (stall) |
+| [11908](bug-11908-short-meetings-bring-little-of-new-teams.md) | Short meetings bring next to nothing of a few hundred new teams | fixed. |
 | [11909](bug-11909-turnover-overflows-a-bulletin.md) | A large region's turnover overflows its bulletin | fixed up to eight revocations for each of 1,000 teams. The rest is [bug 12801](bug-12801-turnover-beyond-one-fact.md). |
 | [11910](bug-11910-three-floods-cut-a-meeting.md) | Beside three admins' floods, a meeting is cut before its honest facts have crossed | open (stall) |
 | [11911](bug-11911-full-thieves-cut-a-short-meeting.md) | Beside thieves who have filled their allowances, a few short meetings are cut | open (stall) |
@@ -1093,13 +1093,31 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12558](bug-12558-an-event-is-skipped-in-the-real-run.md) | The judge took a revocation that was told early for a skipped event | fixed. |
 | [12559](bug-12559-a-new-device-is-only-partly-stale-after-its-witness-is-cut-off.md) | The judge took a status that disowns the witness for an answer | fixed. |
 | [12600](bug-12600-an-old-revocation-stays-on-a-partial-carrier.md) | An old revocation of another scope's subkey can stay on a partial carrier | open (wrong yes) |
+| [12601](bug-12601-a-phone-keeps-a-revocation-of-its-surplus.md) | A phone does not pass on the revocation of a subkey that it once kept | fixed. |
+| [12602](bug-12602-each-meeting-lists-all-dead-keys.md) | Each meeting listed all dead keys for itself, at 100 bytes a key | fixed. |
 | [12650](bug-12650-a-late-handover-ends-a-lasting-wait.md) | A late handover, or a liar, ended the wait for verified revocations | fixed. |
+| [12651](bug-12651-shared-keys-cross-in-every-meeting.md) | Revoked keys with two sponsors crossed in every meeting | fixed. It was bred by [the search for keys](../decisions/searching-for-keys.md), and was never released. |
+| [12700](bug-12700-nobody-steps-back-after-a-standstill.md) | After one slow second, no caller of a crowd steps back | fixed. |
+| [12701](bug-12701-history-and-heads-wait-for-each-other.md) | History and heads wait for each other | fixed. |
+| [12750](bug-12750-a-member-who-comes-behind-the-summary.md) | A phone reports a new member's subtree as unsettled after a meeting with an equal phone | fixed. |
 | [12800](bug-12800-a-new-disk-forgets-a-removal.md) | A device with a new disk forgets a removal | limit C |
 | [12801](bug-12801-turnover-beyond-one-fact.md) | A region's turnover beyond one fact still overflows its bulletin | open (stall) |
 | [12802](bug-12802-decoys-that-arrive-first.md) | Decoys that arrive first hide a device's earlier key | open (wrong yes) |
 | [12803](bug-12803-a-conflict-in-the-backlog-is-not-flagged.md) | A conflict below the roster in force is not flagged until the backlog has crossed | open (wrong answer) |
+| [12850](bug-12850-a-rescue-after-a-restore-lists-a-removed-member.md) | After a restore, a rescue gave a removed member his place back | fixed. |
+| [12851](bug-12851-even-if-stale-edits-over-a-lost-removal.md) | `--even-if-stale` signed over a removal that the device knew it had lost | fixed. |
+| [12852](bug-12852-a-read-only-second-folder.md) | A second folder that takes no change at all misses facts unnoticed | open (wrong yes) |
+| [12853](bug-12853-a-needless-alarm-before-catching-up.md) | A store that had not caught up raised the alarm for revocations that it still had | fixed if the note is made while the store has not caught up. |
+| [12854](bug-12854-a-hidden-revocation-before-the-rewrite.md) | A planned flip hides a revocation until an old log is rewritten | open (old data) |
 | [12900](bug-12900-enrollments-follow-without-their-rosters.md) | An admin followed a handover with her enrollments, but not her rosters | fixed. |
 | [12901](bug-12901-a-recovery-passes-over-a-cut-off-removal.md) | `handover recover` let a removed member in without asking | fixed. |
 | [12902](bug-12902-a-cut-meeting-ends-honest-logins.md) | After a provision, a cut meeting ended honest logins | fixed. |
+| [12903](bug-12903-a-compaction-holds-every-revocation.md) | `compact` held every revocation in memory | fixed. |
+| [12904](bug-12904-a-start-after-years-of-turnover.md) | After years of turnover, each start stalls `status` and meetings | open (stall) |
+| [12905](bug-12905-a-repair-slows-down.md) | A repair slows down as it goes | open (cost) |
+| [12906](bug-12906-a-phone-vouches-for-a-region-that-it-was-told-is-full.md) | A phone is a witness for a region that it was told is full | open (wrong yes) |
+| [12950](bug-12950-a-stalled-meeting-passes-for-finished.md) | A meeting that stalls with a few subtrees left passes for a finished one | fixed. |
+| [12951](bug-12951-the-simulator-counted-no-time-for-names.md) | The simulator took the time that names had earned for a hang | fixed. |
+| [12952](bug-12952-skipped-tests-counted-as-passed.md) | The suite counted skipped tests as passed, and could skip one file by chance | fixed. |
 
 <!-- to here -->

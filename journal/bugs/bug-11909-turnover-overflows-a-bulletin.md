@@ -13,3 +13,5 @@ A depot refused 226 of 1,000 honest members. With four revocations for each admi
 **Tests.** The check's script passes, also with eight revocations for each admin. `test_its_bulletin_clears_all_members` has lost its mark. It used to ask once any member had a date, which the root's own bulletin gives before the coordinator's has come. It now waits for all of them. `bulletin_room.rs` has the shares.
 
 **Cost.** Such a bulletin has up to 33 KB, where it had 16. It is signed twice a day, and each crosses once to every device that keeps the region's statements. On a very poor link it is as hard to move as the largest roster (bug 522). A signed request cannot carry both a full bulletin and a roster of over about 900 members.
+
+**Its test can fail by chance,** in about 1 of 2,000 runs by calculation. A name has 4 bytes, so one of its 1,000 members can share a name with a listed key, and then gets no date from that bulletin.

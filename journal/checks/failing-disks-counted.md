@@ -15,7 +15,7 @@ A review of the known bugs at release 0.3.0 listed these cases, some of them on 
 | The list of awaited revocations is lost | narrowed earlier | [11913](../bugs/bug-11913-awaited-revocations-are-lost-with-their-list.md), [12450](../bugs/bug-12450-a-lost-list-misses-a-subtree-that-has-room.md) |
 | Long jobs start over | narrowed by one of five | [55](../bugs/bug-55-a-repair-starts-over.md) |
 | A read-only second folder, and then a wipe | argued to be forced, with no second reader yet | [12852](../bugs/bug-12852-a-read-only-second-folder.md) |
-| A full region does not look full to phones that meet only each other | argued to be limit B, with no second reader yet | below |
+| A full region does not look full to phones that meet only each other | limit B where no phone has heard, and otherwise open as bug 12906 | below |
 | An enrollment crosses without its revocation | left after a second attempt | [772](../bugs/bug-772-an-enrollment-crosses-alone.md) |
 | No whole witness is left | left after an attempt | [2603](../bugs/bug-2603-no-witness-is-left.md) |
 | An app that can write nothing is killed | left. The proposed fix was built already | [1522](../bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) |

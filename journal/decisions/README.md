@@ -187,6 +187,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [four-thousand](four-thousand.md) | Six checks on one machine, and 2,000 lean devices in a surge |
 | [four-thousand-again](four-thousand-again.md) | The same two fleets, with heads and removals first |
 | [whole-fleet-again](whole-fleet-again.md) | Why 40,000 devices missed three of six checks |
+| [whole-fleet-third](whole-fleet-third.md) | Why they still miss two, on machines with room |
 | [reshaping](reshaping.md) | The layers, the meeting's states, and the end of full meetings with 0.1.0 |
 | [words](words.md) | The field's words in the code and the manual, and the size of the crates |
 

@@ -25,7 +25,7 @@ We expect the median machine to be under half busy. The schedule, floods and fau
 **No.** No answer was found wrong, no fact was lost and no promise was broken. But checks 2, 5 and 6 were missed in the four hours, and check 3 too in the busy one.
 Load explains most of the miss of check 2. Checks 5 and 6 miss on quiet machines too, and are the product's own. **The machines were not unsaturated throughout:** in the last quarter of the run, the median one was 78% busy, and a tenth were at about 95% or more.
 
-The run was played once. [Where its time went](../results/where-the-time-goes.md) has a page of its own. [The results](../../bench/results/fleet/0-whole-fleet-again) have the summary, the report and [each machine's load](../../bench/results/fleet/0-whole-fleet-again/machines.csv), and [the busy hour's](../../bench/results/fleet/0-whole-fleet-busy-hour) are beside them. The histories have 695 MB, and are not kept.
+The run was played once. [Where its time went](../results/where-the-time-went.md) has a page of its own. [The results](../results/fleet/40000-devices-second) have the summary, the report and [each machine's load](../results/fleet/40000-devices-second/machines.csv), and [the busy hour's](../results/fleet/40000-devices-second-busy-hour) are beside them. The histories have 695 MB, and are not kept.
 
 ## The run
 

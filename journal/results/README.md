@@ -2,7 +2,7 @@
 
 Measurements of earlier code, against their targets. [The README](../../README.md#how-fast) and [docs/costs.md](../../docs/costs.md) have the current figures. Each table names the commit that was measured, and nothing has been measured again since, unless a cell says so. Nothing was run on a phone or a radio.
 
-[Against release 0.3.0](against-0.3.0.md) has every run of the work since that release, and a larger store. [The results of release 0.2.0](release-0.2.0/README.md) are kept as they were published. [The meeting against release 0.2.0](against-0.2.0.md) has the first figures of the work since that release. [Where the time goes](where-the-time-goes.md) has those of 40,000 devices, and [another page](backlogs.md) those beside a week's backlog.
+[Against release 0.3.0](against-0.3.0.md) has every run of the work since that release, and a larger store. [The results of release 0.2.0](release-0.2.0/README.md) are kept as they were published. [The meeting against release 0.2.0](against-0.2.0.md) has the first figures of the work since that release. [Thirty million facts](thirty-million.md) ran once. [Where the time goes](where-the-time-goes.md) has the figures of 40,000 devices, [an earlier page](where-the-time-went.md) those of the run before, and [another page](backlogs.md) those beside a week's backlog.
 
 **The fixes since `d65c0dc` have made some figures worse:** see [what they cost](cost-of-the-fixes.md), and [the checks against the frozen promises](promise-checks.md).
 All the tables here are from before those fixes, also where a column says "now". The last commit before 0.1.0 whose speed and disk were measured is [`327838b7`](cost-of-the-fixes.md#again-at-327838b7). What later fixes cost is in their files in [the journal](../bugs/README.md), and was mostly not measured.

@@ -229,7 +229,7 @@ class Judge:
                 view.is_live(fact) and not device.keeps(fact.scope) for member in members for fact in self.facts.enrollments[member])
 
         states = self.states(device, call)
-        return not device.keeps("") and (not states or any(map(is_unknown, states)) or is_other_scope and self.waits.may_await_whole_witness(call))
+        return not device.keeps("") and (not states and (is_other_scope or bool(key)) or any(map(is_unknown, states)) or is_other_scope and self.waits.may_await_whole_witness(call))
 
     def check_revocations(self, device: Device, call: Event, said: Answer) -> None:
         if key := call["args"].get("key"):

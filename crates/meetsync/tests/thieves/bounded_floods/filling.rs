@@ -131,9 +131,15 @@ fn junk_that_was_declined_is_not_sent_again() {
             victim
         });
         // Each revocation crosses once, since its key may get room later. A few keys still fit, so all are listed once more.
-        for most in [600 * 400, 20_000].into_iter().filter(|_| revokes) {
-            let bytes = net.meet(&victims[0], &victims[1], 3.0).bytes;
-            assert!(bytes < most, "{bytes} bytes");
+        if revokes {
+            wait_a_day(&net);
+            let work = net.filler_in(1..TEAMS, 30);
+            give(&victims[0], &work);
+            assert!(net.meet(&victims[0], &victims[1], 3.0).bytes < 600 * 400);
+            assert!(
+                count_held(&victims[1], &work) == work.len() && answers_for_the_others(&net, &victims[1])
+            );
+            assert!(net.meet(&victims[0], &victims[1], 3.0).bytes < 20_000);
         }
         for round in 0..4 {
             wait_a_day(&net);

@@ -64,6 +64,22 @@ fn the_same_key_can_take_it_back() {
     assert!(answers(&net, &phone));
 }
 
+#[test]
+#[should_panic(expected = "it answers on the word of a phone that would not")] // Known issue: bug 12906.
+fn a_phone_that_has_been_told_is_no_witness_for_those_teams() {
+    let net = Network::new();
+    let (phone, depot, teammate) = told_by(&net, &net.root);
+    net.clock.advance(settings().stale_after);
+    meet(&phone, &depot);
+    net.clock.advance(Duration::from_secs(1));
+    meet(&phone, &teammate);
+    assert!(!answers(&net, &phone));
+    assert!(
+        teammate.roster(&net.teams[0][0].scope).is_err(),
+        "it answers on the word of a phone that would not"
+    );
+}
+
 struct OneBoot(VirtualClock);
 
 impl Clock for OneBoot {

@@ -236,8 +236,8 @@ fn a_wait_that_lasts_stops_no_key_that_is_not_revoked() {
     let net = Network::new();
     let admin = &net.teams[0][0];
     let [west, carrier] = both_full(&net, &[], &revoked(&net, admin, Role::Device, 300).1.concat());
-    carrier.meet(&west);
-    let ((keys, groups), new) = (revoked(&net, admin, Role::Device, 200), net.enroll(admin, Role::Device));
+    meet_until_it_waits(&carrier, &west);
+    let ((keys, groups), new) = (revoked(&net, admin, Role::Device, 300), net.enroll(admin, Role::Device));
     west.ledger().deliver(&groups, || ()).unwrap();
     let all = [enrollments(&keys), vec![new.enrollment()]].concat();
     raise_and_hear(&net, &west, &all);
