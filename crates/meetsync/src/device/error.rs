@@ -110,7 +110,7 @@ pub enum CallerError {
     RosterChanged(Scope),
     /// A roster was edited, although the device knows that it has lost a later one.
     #[error(
-        "nothing was signed, since this device has lost version {version} of the roster of {team}, and an edit of an older one could bring a removed member back. Meet a device that has that version. If none has, sign the whole list of members under a higher version"
+        "no roster was signed, since this device has lost version {version} of the roster of {team}, and an edit of an older one could bring a removed member back. Meet a device that has that version. If none has, sign the whole list of members under a higher version"
     )]
     RosterLost {
         /// The team.

@@ -102,10 +102,12 @@ impl AnswerContext<'_> {
         }
         let unsure = unsure.iter().filter(|subtree| signer.holds(subtree));
         let unsure = Vec::from_iter(unsure.filter_map(|subtree| subtree.last().copied()).unique());
-        // Every device keeps a root's bulletins, and her coordinators list the same keys.
-        let names = if grant.chain.is_empty() { room } else { 2 * room };
+        // Every device keeps a root's bulletins, and her coordinators list the same keys. The further keys get places of
+        // their own there, or one thief would take those of other regions.
+        let for_further = further.len().min(room / OWN_UNATTACHED_SHARE);
+        let names = if grant.chain.is_empty() { room + for_further } else { 2 * room };
         let names = names.min(Bulletin::MAX_NAMES.saturating_sub(unsure.len())).saturating_sub(keys.len());
-        let for_markers = names.saturating_sub(further.len().min(room / OWN_UNATTACHED_SHARE));
+        let for_markers = names.saturating_sub(for_further);
         let mut listing = view.revoked_members_below(signer, for_markers, room)?;
         listing.vouched.retain(|chain| !chain.iter().any(|key| unsure.contains(key)));
         further.truncate(names.saturating_sub(listing.names()));

@@ -122,6 +122,7 @@ impl Gap {
         most_causes: usize,
     ) -> Result<Self> {
         let (mut copies, mut marked, mut has_unreadable) = (Vec::new(), Vec::new(), false);
+        let mut has_new_folder = false;
         for (index, disk) in disks.iter().enumerate() {
             let look = || Ok((markers(&**disk)?, files::is_there(&**disk, FILE)?));
             // A second disk that fails must not keep the device from starting.
@@ -130,6 +131,7 @@ impl Gap {
             if markers.is_empty() {
                 // A start needs no write. If this fails, the next save tries again.
                 drop(disk.create(ALL_SAVED));
+                has_new_folder = true;
             }
             marked.extend(markers.iter().filter_map(|name| causes_in(name)).flatten());
             match has_file.then(|| files::read_note::<(NetworkId, Waits)>(&**disk, FILE)) {
@@ -140,7 +142,7 @@ impl Gap {
         }
         marked.extend((has_unreadable && copies.is_empty()).then_some(Cause::Unnamed));
         let for_next_start = Mutex::new(marked.iter().copied().filter(|it| *it == Cause::LostList).collect());
-        let uncompared = Mutex::new(marked.extract_if(.., |it| it.is_uncompared()).unique().collect());
+        let uncompared = marked.extract_if(.., |it| it.is_uncompared()).unique().collect_vec();
         marked.retain(|cause| *cause != Cause::LostList);
         let mut copies = copies.into_iter();
         let first: Waits = copies.next().unwrap_or_default();
@@ -149,8 +151,10 @@ impl Gap {
         let all =
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
+        // A folder that was made anew must learn what the other one knows.
+        let is_unsaved = has_new_folder && !(waits.all.is_empty() && uncompared.is_empty());
+        let (save_at, uncompared) = (Mutex::new(is_unsaved.then(|| clock.uptime())), Mutex::new(uncompared));
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
-        let save_at = Mutex::default();
         Ok(Self { disks, network, clock, most_causes, for_next_start, uncompared, waits, started, save_at })
     }
 

@@ -377,6 +377,18 @@ fn a_thiefs_puppets_take_no_voucher_of_another_crowded_team() {
 }
 
 #[test]
+fn a_thiefs_made_up_keys_take_no_place_of_another_region_in_a_roots_bulletin() {
+    let (net, mut small) = (Network::new(), settings());
+    small.caps.bulletin_keys = 64;
+    let (honest, thief, root) = (&net.teams[0], &net.teams[1][0], device_with(&net, &net.root, START, small));
+    revoke_many(&net, &root, &honest[0], 55);
+    give(&root, &Vec::from_iter((0..100).map(|_| net.revoke(thief, &net.enroll(thief, Role::Device)))));
+    let signed = signed_by(&net, &root);
+    assert!(honest.iter().all(|member| is_cleared_without_vouchers(&signed, member)));
+    assert!(Bulletin::parse(signed.body()).unwrap().count() <= 64 + 16);
+}
+
+#[test]
 fn a_revoked_thief_keeps_one_share_of_her_regions_bulletin_and_no_thief_swells_another_regions() {
     for (team, falls, most) in [(0, true, 257 + 512), (1, false, 257), (1, true, 257)] {
         let net = Network::new();

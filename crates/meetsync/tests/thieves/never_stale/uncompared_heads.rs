@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meetsync::fact::Role;
 use meetsync::meeting::wire::{Ask, Estimator, Message, WireSpan};
+use meetsync::platform::Disk;
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::{Device, Error, Outcome, Platform, Settings, Side, Staleness};
@@ -229,6 +230,19 @@ fn a_wait_outlasts_a_wipe_and_an_old_copy_of_the_store() {
         [true, false].map(|is_wiped| answers_on_other_phones_after_a_loss(is_wiped, true)),
         [false; 2]
     );
+}
+
+#[test]
+fn a_second_folder_that_is_made_anew_gets_the_wait() {
+    let second = FaultyDisk::default();
+    let (scene, phone) = Scene::with_phone_on(FaultyDisk::default(), Some(second.clone()));
+    let has_wait = || second.list().unwrap().iter().any(|name| name.starts_with("gap-heads-"));
+    scene.ask(&mut scene.call(&phone));
+    assert!(has_wait());
+    drop(phone);
+    second.restore(Default::default());
+    maintain(&Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap());
+    assert!(has_wait());
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# Bug 12908: a second folder that was made anew never got a phone's wait
+
+Status: fixed.
+
+**Found by** an independent check of the fix of bug 10801, which had left this. Release 0.3.0 gives the same yes.
+
+**How it showed.** A phone met a depot of release 0.2.0 that held a removal. It lost its second folder, ran with a new one, and was then wiped. It allowed the removed member.
+
+**Cause.** The wait was written to the folders only when it changed.
+
+**Fix.** A start that finds a folder without a marker has maintenance save the waits and the gap again.
+
+**Test.** `a_second_folder_that_is_made_anew_gets_the_wait`.
+
+**Cost.** One write after such a start. A kill before that write, and then a wipe, still loses the wait.
