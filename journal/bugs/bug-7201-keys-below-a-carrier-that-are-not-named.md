@@ -101,7 +101,7 @@ The receiver compares the digests only if the meeting is cut, fails, times out o
 | A refusal of all below the carrier until her last digest has come | A thief's flood makes the account necessary, so it would decide when an early cut stops other regions |
 
 **Cost.** A device with a revoked child sends about 22 bytes more in each meeting, and takes one sum for each digest. No device sends more than 150 at first. The index grows by one entry for each revocation from above, and by none for a sponsor's own.
-A meeting that runs to its end adds no refusal. One that is cut before the markers are agreed adds one case: the gate is ahead of the carrier under one of those sponsors. That sponsor's keys of that tier are then refused until the next meeting with any witness, unless the carrier's first reply has taken the digest back. A root's or a coordinator's digest covers only the keys that she has enrolled herself, so it differs only if one of the two lacks the revocation of such a key.
+A meeting that runs to its end adds no refusal. One that is cut before the markers are agreed adds one case: the gate is ahead of the carrier under one of those sponsors. That sponsor's keys of that tier are then refused until the next meeting with any witness, unless the carrier's first reply has taken the digest back. A root's or a coordinator's digest covers only the keys that she has enrolled herself, so it differs only if one of the two lacks the revocation of such a key. [Bug 12672](bug-12672-an-early-cut-refuses-all-below-a-root.md) has narrowed that case since.
 
 **Tests.** `cut_short_at_once.rs` cuts the link 300 bytes into the carrier's first flight, in both roles. The marked test for the far sponsors has lost its mark. The simulator's judge allows the refusal only after a short digest that was not taken back, for that sponsor and tier, in a meeting that was not read to its end.
 

@@ -35,7 +35,7 @@ Two full devices that each hold 300 revoked subkeys of a thief which the other l
 
 Each revocation crosses once. A thief can have up to 32 KB of keys listed in a meeting, if it spreads them over many sponsors. A sponsor whose wait lasts is not searched, and neither is a subtree in which the list of waits has overflowed. A search that finds a difference writes the list of waits twice.
 
-**Refusals.** One goes: new keys no longer wait for a period after a raise. One gets more common: a device that lacks over 512 revoked keys of one sponsor in a full subtree now verifies them, and so refuses that sponsor's new keys until the operator declares them handed in, or the sponsor is rescued. Before, it refused them for a period, and then trusted the revoked ones too.
+**Refusals.** One goes: new keys no longer wait for a period after a raise. One gets more common: a device that lacks over 512 revoked keys of one sponsor in a full subtree now verifies them, and so refuses that sponsor's new keys until the operator declares them handed in, or the sponsor is rescued. Before, it refused them for a period, and then trusted the revoked ones too. That is [bug 12671](../bugs/bug-12671-a-sponsors-new-keys-stay-refused.md).
 
 ## Wrong guesses
 

@@ -21,8 +21,8 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::progress::MeetingProgress;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Spans, Tier};
-use crate::store::sums::Counts;
-use crate::store::{self, Subtree};
+use crate::store::sums::{Counts, Digest, Sum};
+use crate::store::{self, Subtree, View};
 use crate::trust::{Grant, Trust};
 
 /// The number of the optional message.
@@ -184,11 +184,12 @@ pub struct UncomparedDigests {
 }
 
 impl UncomparedDigests {
-    /// Adds the sponsors whose markers are neither agreed nor the same here.
+    /// Adds the sponsors whose markers are neither agreed, nor the same as they are or once were here.
     pub fn add_to(self, host: &Host, warning: &mut Warning) {
         warning.peer = self.peer.clone();
+        let mut reads_left = host.caps().markers_read;
         for (&children @ (name, are_subkeys), theirs) in &self.fingerprints {
-            match self.differing(host, children, theirs) {
+            match self.differing(host, children, theirs, &mut reads_left) {
                 Ok(sponsors) => warning.sponsors.extend(sponsors.into_iter().map(|it| (it, are_subkeys))),
                 // A read that fails must not lose the warning.
                 Err(_) if self.peer.last().is_some_and(|peer| peer.0.starts_with(&name)) => {
@@ -199,7 +200,13 @@ impl UncomparedDigests {
         }
     }
 
-    fn differing(&self, host: &Host, children: Children, theirs: &[ShortId]) -> store::Result<Vec<Subtree>> {
+    fn differing(
+        &self,
+        host: &Host,
+        children: Children,
+        theirs: &[ShortId],
+        reads_left: &mut usize,
+    ) -> store::Result<Vec<Subtree>> {
         let (tier, Some(peer)) = (tier_of(children), self.peer.last()) else { return Ok(Vec::new()) };
         if !self.open.overlaps(&tier.span()) {
             return Ok(Vec::new());
@@ -207,8 +214,41 @@ impl UncomparedDigests {
         let trust = host.ledger.trust()?;
         let mut sponsors = subtrees_below(&trust, peer, &children.0)?;
         let own = |sponsor| marker_fingerprint(trust.view(), &self.salt, &tier.own(sponsor));
-        let held: Vec<_> = sponsors.iter().map(own).map_ok(|it| prefix(&it)).try_collect()?;
-        sponsors.retain(|it| self.open.overlaps(&tier.own(it)) && !theirs.iter().all(|it| held.contains(it)));
-        Ok(sponsors)
+        let mut held: Vec<_> = sponsors.iter().map(own).map_ok(|it| prefix(&it)).try_collect()?;
+        let is_held = |held: &[ShortId]| theirs.iter().all(|it| held.contains(it));
+        sponsors.retain(|it| self.open.overlaps(&tier.own(it)));
+        for sponsor in &sponsors {
+            if !is_held(&held) {
+                held.extend(self.earlier_fingerprints(trust.view(), &tier.own(sponsor), reads_left)?);
+            }
+        }
+        Ok(if is_held(&held) { Vec::new() } else { sponsors })
+    }
+
+    /// The fingerprints that `span` has had here, one after each of its markers came. A peer that
+    /// has one of them is only behind. There are none if the markers are too many to read.
+    fn earlier_fingerprints(
+        &self,
+        view: &View,
+        span: &Span,
+        reads_left: &mut usize,
+    ) -> store::Result<Vec<ShortId>> {
+        let count = view.sum(span, &Counts::default())?.count as usize;
+        if count > view.caps().named_keys.min(*reads_left) {
+            return Ok(Vec::new());
+        }
+        *reads_left -= count;
+        let mut markers = Vec::new();
+        for item in view.items(span, count)? {
+            let key = view.read(item.at)?.fact.subject();
+            let revoked_at = key.map(|key| view.revoked_at(&key)).transpose()?.flatten();
+            markers.push((revoked_at.max(Some(item.at)), item.id));
+        }
+        let mut digest = Digest::default();
+        let with_next = |(_, id)| {
+            digest.insert(&id);
+            prefix(&digest.fingerprint(&self.salt))
+        };
+        Ok(markers.into_iter().sorted().map(with_next).collect())
     }
 }

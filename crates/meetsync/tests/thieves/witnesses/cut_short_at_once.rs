@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{List, Message, ShortDigest};
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::link::{both_ways, sessions};
-use meetsync_testkit::network::is_revoked;
+use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::cut_short_accounts::{SLOW, gate_with, revoked};
@@ -18,6 +18,11 @@ const FIRST_BYTES: usize = 300;
 
 /// A meeting in which only so many of the carrier's `bytes` cross, once it knows that the gate is no recording.
 fn cut_after(bytes: usize, carrier: &Device, side: Side, gate: &Device) {
+    cut_with_news(bytes, carrier, side, gate, &[]);
+}
+
+/// The gate gets the `news` from elsewhere, too late to pass it on.
+fn cut_with_news(bytes: usize, carrier: &Device, side: Side, gate: &Device, news: &[Fact]) {
     let is_dialer = side == Side::Dialer;
     let mut ends = sessions(if is_dialer { [carrier, gate] } else { [gate, carrier] });
     let flights = if is_dialer { 3 } else { 4 };
@@ -26,6 +31,7 @@ fn cut_after(bytes: usize, carrier: &Device, side: Side, gate: &Device) {
         said.truncate(if flight == flights { bytes } else { usize::MAX });
         ends[flight % 2].receive(&said);
     }
+    news.chunks(1).for_each(|fact| give(gate, fact));
     ends.into_iter().for_each(|end| assert_eq!(end.finish().outcome, Outcome::Cut));
 }
 
@@ -126,4 +132,35 @@ fn a_false_digest_counts_only_after_the_cut_and_only_for_keys_that_its_sender_co
     net.clock.advance(Duration::from_secs(1));
     complete(&device(&net, &net.teams[22][4], &[]), &gate);
     assert!(says_yes(&gate, &subkey));
+}
+
+/// Whether a gate still gives every yes after a cut meeting with the root. Of her own revoked keys, both know of some, the
+/// gate is `behind` by some, and it is ahead by 60.
+fn answers_after_a_cut(shared: usize, behind: usize, side: Side) -> bool {
+    let net = Network::new();
+    let [both, lacked, ahead] =
+        [shared, behind, 60].map(|count| revoked(&net, [&net.root; 2], Role::Device, count));
+    let others = revoked(&net, [&net.teams[0][0]; 2], Role::Device, 200);
+    let known = [both.1, both.2, lacked.1, ahead.1, others.1].concat();
+    let (root, gate) = (device(&net, &net.root, &[&known[..], &lacked.2].concat()), gate_with(&net, &known));
+    give(&gate, &others.2);
+    cut_with_news(FIRST_BYTES, &root, side, &gate, &ahead.2);
+    assert!(behind == 0 || lacked.0.iter().any(|key| !is_revoked(&gate, key)));
+    lacked.0.iter().for_each(|key| assert_no_yes(&gate, key));
+    net.teams.iter().flatten().all(|member| says_yes(&gate, member))
+}
+
+#[test]
+fn a_gate_that_is_only_ahead_of_a_root_refuses_nothing_and_one_that_is_also_behind_gives_no_wrong_yes() {
+    for side in [Side::Dialer, Side::Listener] {
+        assert!(answers_after_a_cut(20, 0, side));
+        answers_after_a_cut(20, 50, side);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it lacks nothing")] // Known issue: bug 12672.
+fn nor_does_one_that_is_ahead_of_a_root_with_hundreds_of_revoked_keys() {
+    let answers = |side| answers_after_a_cut(300, 0, side);
+    assert!(answers(Side::Dialer) && answers(Side::Listener), "it lacks nothing");
 }

@@ -134,3 +134,33 @@ fn nor_does_any_of_more_sponsors_than_the_list_has_places_for() {
     west.hear(&[&tablets[..], &keys].map(enrollments).concat());
     assert_eq!(trusted(&west, &keys), 0, "the wait has ended");
 }
+
+/// A device that has verified 600 revocations of one sponsor without room, and has got them all since, and her new key.
+fn with_all_that_it_declined(net: &Network) -> (Node<'_>, Vec<Member>, Member) {
+    let (keys, facts) = subkeys(net, 1, 600);
+    let [west, carrier] = both_full(net, &[], &facts);
+    net.meet(&carrier, &west, 60.0);
+    let (tablet, new) = (&net.teams[0][1], net.enroll(&net.teams[0][1], Role::Subkey));
+    give(&west, &[raise(&net.teams[0][0], tablet)]);
+    raise_and_hear(net, &west, &[facts, vec![new.enrollment()]].concat());
+    assert!(keys.iter().all(|key| west.trusts(&key.key()) == Some(false)));
+    (west, keys, new)
+}
+
+#[test]
+#[should_panic(expected = "it lacks nothing")] // Known issue: bug 12671.
+fn a_sponsors_new_key_is_trusted_once_all_her_declined_revocations_have_come() {
+    let net = Network::new();
+    let (west, _, new) = with_all_that_it_declined(&net);
+    assert_eq!(trusted_a_period_later(&net, &west, &[new]), 1, "it lacks nothing");
+}
+
+#[test]
+fn the_declaration_that_the_refusal_names_ends_it() {
+    let net = Network::new();
+    let (west, keys, new) = with_all_that_it_declined(&net);
+    let refusal = west.is_trusted(&new.key()).unwrap_err().to_string();
+    assert!(refusal.contains("declare that they were handed in again"), "{refusal}");
+    west.declare_handed_in_again().unwrap();
+    assert_eq!((trusted(&west, &keys), trusted(&west, &[new])), (0, 1));
+}
