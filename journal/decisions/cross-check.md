@@ -36,7 +36,7 @@ The bounds were there because catching up waits for the round. Without them, a r
 - A device that has never held an enrollment of the key is held to the rooms (bug 13).
 - A snapshot does not carry the dropped keys, and compactions by earlier releases have left none. A damaged block loses 511 of them, with a warning in the log. Any other failed read fails the meeting or the compaction.
 - A meeting that is cut during the cross-check has agreed on all else, so the device answers. It is reported as cut.
-- The first cross-check after a start reads all dead enrollments, where the inquiry reads the first 8,192. So does the first after 256 more keys were cut off.
+- The first cross-check after a start reads all dead enrollments, where the inquiry reads the first 8,192. All meetings share that work, in pieces ([bug 12620](../bugs/bug-12620-a-restarted-depot-stalls-on-its-dead-keys.md)).
 
 ## Wrong guesses
 

@@ -23,8 +23,8 @@ type Start = [u8; 8];
 pub(crate) struct DroppedKeys(Arc<[Start]>);
 
 impl DroppedKeys {
-    pub fn iter(&self) -> impl Iterator<Item = &Start> {
-        self.0.iter()
+    pub fn all(&self) -> Arc<[Start]> {
+        self.0.clone()
     }
 
     pub fn has(&self, start: &Start) -> bool {
@@ -51,7 +51,7 @@ impl Store {
         if keys.is_empty() {
             return Ok(());
         }
-        keys.extend(self.dropped_keys()?.iter());
+        keys.extend(self.dropped_keys()?.0.iter());
         keys.sort_unstable();
         keys.dedup();
         let mut bytes = Vec::new();

@@ -86,7 +86,7 @@ impl DeadKeys {
 }
 
 /// Whether it names a dead key, enrolls a key again that may have been one, or revokes a sponsor.
-fn may_change_them(view: &View, record: &Record) -> Result<bool> {
+pub(super) fn may_change_them(view: &View, record: &Record) -> Result<bool> {
     let Some(key) = record.fact.subject().filter(|_| !record.pending) else { return Ok(false) };
     let first = view.first_enrollment(&key)?;
     if first.is_some() && !view.is_enrolled(&key)? {
@@ -141,28 +141,6 @@ impl CheckedInVain {
     }
 }
 
-/// Lists them all. Only the first `in_order` are in the usual order, which takes ten times the memory.
-pub(super) fn list_all(view: &View, in_order: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
-    let mut dead = list(view, in_order, pause)?;
-    if std::mem::take(&mut dead.has_more) {
-        let (first, mut others) = (HashSet::<_>::from_iter(dead.unrevoked.iter().copied()), Vec::new());
-        let mut walk = OldestFirst::new(view, &fallen_subtrees(view, pause)?)?;
-        while let Some(key) = walk.next(&mut |_| Ok(true))? {
-            dead.read += 1;
-            if dead.read % MOST_READ == 0 {
-                pause();
-            }
-            if !(first.contains(&start(key)) || view.is_revoked(&key)? || view.is_enrolled(&key)?) {
-                others.push(start(key));
-            }
-        }
-        dead.unrevoked.extend(others.into_iter().sorted_unstable().dedup());
-        // The revoked ones have been listed only as far as the first.
-        dead.revoked = None;
-    }
-    Ok(dead)
-}
-
 /// Lists up to `most` unrevoked dead keys. A longer list begins with the same keys.
 pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
     let (fallen, mut revoked, mut read) = (fallen_subtrees(view, pause)?, BTreeSet::new(), 0);
@@ -195,7 +173,7 @@ pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKey
     })
 }
 
-fn start(key: Key) -> [u8; 8] {
+pub(super) fn start(key: Key) -> [u8; 8] {
     std::array::from_fn(|index| key.0[index])
 }
 

@@ -53,34 +53,42 @@ impl Visited {
 
 /// In order of arrival. An enrollment arrives after its sponsor's, so no sponsor is needed before it is reached.
 pub(super) struct OldestFirst<'a> {
-    view: &'a View,
+    pub view: &'a View,
+    pub left: Unwalked,
+}
+
+/// What such a walk has yet to read. It can go on in any later view of the same generation.
+#[derive(Default)]
+pub(super) struct Unwalked {
     visited: Visited,
     cursors: BinaryHeap<Reverse<Cursor>>,
 }
 
+impl Unwalked {
+    pub fn enter(&mut self, view: &View, key: Key) -> Result<()> {
+        self.cursors.extend(self.visited.enter(view, key)?.into_iter().map(Reverse));
+        Ok(())
+    }
+}
+
 impl<'a> OldestFirst<'a> {
     pub fn new(view: &'a View, fallen: &[Subtree]) -> Result<Self> {
-        let mut walk = Self { view, visited: Visited::default(), cursors: BinaryHeap::new() };
+        let mut left = Unwalked::default();
         for key in fallen.iter().filter_map(|subtree| subtree.last()) {
-            walk.enter(*key)?;
+            left.enter(view, *key)?;
         }
-        Ok(walk)
-    }
-
-    fn enter(&mut self, key: Key) -> Result<()> {
-        self.cursors.extend(self.visited.enter(self.view, key)?.into_iter().map(Reverse));
-        Ok(())
+        Ok(Self { view, left })
     }
 }
 
 impl Walk for OldestFirst<'_> {
     fn next(&mut self, wanted: &mut dyn FnMut(Key) -> Result<bool>) -> Result<Option<Key>> {
-        while let Some(Reverse(cursor)) = self.cursors.pop() {
+        while let Some(Reverse(cursor)) = self.left.cursors.pop() {
             let (key, next) = cursor.read(self.view)?;
-            self.cursors.extend(next.map(Reverse));
+            self.left.cursors.extend(next.map(Reverse));
             let Some(key) = key else { continue };
             if !cursor.of_subkeys {
-                self.enter(key)?;
+                self.left.enter(self.view, key)?;
             }
             if wanted(key)? {
                 return Ok(Some(key));

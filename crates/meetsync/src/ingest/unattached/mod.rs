@@ -8,6 +8,7 @@
 //! revocation. It stays so once a compaction has dropped that. A thief can make any number of unattached revocations. So the offer is capped, and so is the `room` for
 //! those that are not prepaid. `journal/bugs/bug-13-revocations-left-behind.md` has the reasons.
 
+mod all_dead_keys;
 mod by_signer;
 mod cache_file;
 mod dead_keys;
@@ -27,7 +28,6 @@ mod vain_rounds;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -46,6 +46,7 @@ use crate::fact::{Fact, Key};
 use crate::revocations::{Origin, Stake};
 use crate::store::{Position, Result, StoreError, View};
 use crate::trust::LogPoint;
+use all_dead_keys::AllDeadKeys;
 use cache_file::CacheFile;
 use dead_keys::{CheckedInVain, VainInquiries};
 use list::{Unattached, UnattachedRevocation};
@@ -57,7 +58,7 @@ use vain_rounds::VainRounds;
 /// With more new revocations than this, going through the index is quicker than reading them.
 const MOST_READ: usize = 1024;
 
-/// What is kept between meetings, besides the list. Only the last three follow from the store.
+/// What is kept between meetings, besides the list. Only the last four follow from the store.
 #[derive(Default)]
 pub(super) struct UnattachedCache {
     heard: HeardPages,
@@ -66,7 +67,7 @@ pub(super) struct UnattachedCache {
     file: CacheFile,
     in_vain: VainInquiries,
     checked: CheckedInVain,
-    listing_all_dead: Mutex<()>,
+    all_dead: Mutex<Option<AllDeadKeys>>,
     dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
     subkeys: Mutex<Option<Arc<RevokedSubkeys>>>,
     all_subkeys: Mutex<Option<(LogPoint, Subkeys)>>,
@@ -102,26 +103,6 @@ impl Ledger {
 
     /// At least the first `least` dead keys. Calls `pause` between pieces of the work, with no lock held.
     pub(crate) fn dead_keys(&self, least: usize, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
-        self.kept_dead_keys_or(least, |view| dead_keys::list(view, least, pause))
-    }
-
-    /// All of them, of which the first `in_order` are as above. A thief decides how long that takes, so one meeting lists
-    /// them while the others wait. No agreement may depend on this.
-    pub(crate) fn all_dead_keys(&self, in_order: usize, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
-        let _alone = loop {
-            match self.unattached.listing_all_dead.try_lock_for(Duration::from_millis(1)) {
-                Some(guard) => break guard,
-                None => pause(),
-            }
-        };
-        self.kept_dead_keys_or(usize::MAX, |view| dead_keys::list_all(view, in_order, pause))
-    }
-
-    fn kept_dead_keys_or(
-        &self,
-        least: usize,
-        list: impl FnOnce(&View) -> Result<DeadKeys>,
-    ) -> Result<Arc<DeadKeys>> {
         let kept =
             self.unattached.dead.lock().clone().filter(|(_, dead)| {
                 !dead.has_more || dead.unrevoked.len() >= least.saturating_add(dead.moved)
@@ -130,7 +111,7 @@ impl Ledger {
         // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
         let dead = match kept.and_then(|(as_of, dead)| dead.updated(as_of, &view).ok().flatten()) {
             Some(dead) => dead,
-            None => list(&view)?.into(),
+            None => dead_keys::list(&view, least, pause)?.into(),
         };
         *self.unattached.dead.lock() = Some((LogPoint::of(&view), dead.clone()));
         Ok(dead)

@@ -7,10 +7,11 @@
 //!
 //! It has no bound, so it comes last, and no agreement waits for it. Only the meeting's outcome does.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::unattached_inquiry::hint;
@@ -24,6 +25,7 @@ pub const NUMBER: u8 = 100;
 
 const HINT_BYTES: usize = 3;
 const NAME_BYTES: usize = size_of::<ShortId>();
+const ALL_KEYS: KeyRange = ([0; NAME_BYTES], [u8::MAX; NAME_BYTES]);
 const MAX_BITS: u8 = MAX_LIST.ilog2() as u8;
 
 /// The first bytes of keys, in ascending order.
@@ -69,7 +71,7 @@ pub struct RangeSummary {
 }
 
 impl RangeSummary {
-    fn of(keys: &[ShortId]) -> Self {
+    pub fn of(keys: &[ShortId]) -> Self {
         let digest = blake3::derive_key("meetsync 3 range of revoked keys", keys.as_flattened());
         Self { count: keys.len() as u32, digest: digest.as_chunks().0[0] }
     }
@@ -91,8 +93,8 @@ fn places(keys: &[ShortId], (lowest, highest): &KeyRange) -> Range<usize> {
 #[derive(Default)]
 pub struct Holder {
     sets: [Keys; 3],
-    /// An honest asker has each set summed up once, and each key looked at once.
-    is_summed_up: [bool; 3],
+    /// An honest asker has each set summed up once by ranges and once as a whole, and each key looked at once.
+    is_summed_up: [[bool; 2]; 3],
     looked_at: usize,
     pub is_peer_done: bool,
 }
@@ -112,7 +114,8 @@ impl Holder {
     }
 
     pub fn sum_up(&mut self, set: Set, bits: u8) -> Result<List<RangeSummary>> {
-        if bits > MAX_BITS || std::mem::replace(&mut self.is_summed_up[set as usize], true) {
+        let is_summed_up = &mut self.is_summed_up[set as usize][usize::from(bits == 0)];
+        if bits > MAX_BITS || std::mem::replace(is_summed_up, true) {
             return Err(Failure::Protocol("it asks for too many ranges of revoked keys"));
         }
         let keys = &self.sets[set as usize];
@@ -141,13 +144,45 @@ impl Holder {
     }
 }
 
+/// The keys to ask about. The lists are shared with other meetings, and are never copied.
+#[derive(Default)]
+pub struct AskedKeys {
+    pub dead: Keys,
+    pub subkeys: Keys,
+    pub dropped: Keys,
+    /// The dropped keys among these are revoked already.
+    pub unattached: [Keys; 2],
+    /// These are left out.
+    pub inquired: BTreeSet<ShortId>,
+}
+
+impl AskedKeys {
+    /// In ascending order.
+    fn within(&self, range: KeyRange) -> impl Iterator<Item = &ShortId> {
+        let [dead, subkeys, dropped] =
+            [&self.dead, &self.subkeys, &self.dropped].map(|keys| keys[places(keys, &range)].iter());
+        let dropped = dropped.filter(|key| self.unattached.iter().all(|set| set.binary_search(key).is_err()));
+        dead.merge(subkeys).merge(dropped).dedup().filter(|key| !self.inquired.contains(*key))
+    }
+
+    /// It stops counting once so many `names` of the peer are sure to be cheaper.
+    fn count(&self, range: KeyRange, names: u32) -> usize {
+        self.within(range).take(NAME_BYTES.div_ceil(HINT_BYTES).saturating_mul(names as usize)).count()
+    }
+
+    /// The holders of a list share its bytes. The dropped keys do not change during a meeting, and count as the store's.
+    fn memory_bytes(&self) -> usize {
+        let share = |keys: &Keys| size_of_val(&keys[..]) / Arc::strong_count(keys);
+        share(&self.dead) + share(&self.subkeys) + 2 * NAME_BYTES * self.inquired.len()
+    }
+}
+
 /// The check of one of the peer's sets.
 pub struct Asker {
     pub set: Set,
     salt: [u8; 32],
     peer: Option<Key>,
-    /// The keys to ask about, and those of this side's own set.
-    keys: Keys,
+    keys: AskedKeys,
     own_set: Keys,
     /// The bits that `WantRanges` is about to ask for, or has.
     bits: Option<u8>,
@@ -158,7 +193,6 @@ pub struct Asker {
 /// A range, or as much of it as one question takes.
 struct Part {
     range: KeyRange,
-    keys: Range<usize>,
     is_named: bool,
     bytes: usize,
     /// What to remember if it brings nothing.
@@ -170,21 +204,21 @@ impl Asker {
         salt: [u8; 32],
         peer: Option<Key>,
         (set, size): (Set, u32),
-        keys: Keys,
+        keys: AskedKeys,
         own_set: Keys,
     ) -> Self {
-        let count = cheaper_bytes(keys.len(), size).div_ceil(CHECKED_RANGE_BYTES);
+        let count = cheaper_bytes(keys.count(ALL_KEYS, size), size).div_ceil(CHECKED_RANGE_BYTES);
         let bits = (count > 1).then(|| MAX_BITS.min(count.next_power_of_two().ilog2() as u8));
         let mut asker =
             Self { set, salt, peer, keys, own_set, bits, unasked: VecDeque::new(), open: Vec::new() };
         if count == 1 {
-            asker.unasked.extend(asker.parts((ShortId::default(), [u8::MAX; NAME_BYTES]), size));
+            asker.unasked.extend(asker.parts(ALL_KEYS, size));
         }
         asker
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + size_of::<Part>() * (self.unasked.len() + self.open.len())
+        self.keys.memory_bytes() + size_of::<Part>() * (self.unasked.len() + self.open.len())
     }
 
     /// The next question, if any is left. Call it only when the last one has been answered.
@@ -198,7 +232,7 @@ impl Asker {
             self.open.push(part);
         }
         let parts = |is_named| self.open.iter().filter(move |part| part.is_named == is_named);
-        let hinted_keys = parts(false).flat_map(|part| &self.keys[part.keys.clone()]);
+        let hinted_keys = parts(false).flat_map(|part| self.keys.within(part.range));
         (!self.open.is_empty()).then(|| CheckMessage::Ask {
             set: self.set,
             named: parts(true).map(|part| part.range).collect(),
@@ -237,10 +271,13 @@ impl Asker {
         if self.open.is_empty() {
             return Err(Failure::OUT_OF_TURN);
         }
-        let (found, mut lacked, mut bytes) = (HashSet::<_>::from_iter(found), Vec::new(), 0);
+        let (found, mut lacked, mut bytes) =
+            (found.iter().copied().sorted().dedup().collect_vec(), Vec::new(), 0);
         for part in self.open.drain(..) {
             let before = lacked.len();
-            for key in self.keys[part.keys].iter().filter(|key| found.contains(key)) {
+            for key in
+                found[places(&found, &part.range)].iter().flat_map(|key| self.keys.within((*key, *key)))
+            {
                 lacked.extend((!is_known(key)?).then_some(key));
             }
             if let Some(name) = part.name.filter(|_| lacked.len() == before) {
@@ -253,30 +290,30 @@ impl Asker {
 
     /// For a `range` in which the peer has `count` keys.
     fn parts(&self, range: KeyRange, count: u32) -> Vec<Part> {
-        let keys = places(&self.keys, &range);
-        let bytes = cheaper_bytes(keys.len(), count);
+        let asked = self.keys.count(range, count);
+        let bytes = cheaper_bytes(asked, count);
         if bytes == 0 {
             return Vec::new();
         }
-        if bytes < HINT_BYTES * keys.len() && bytes <= CHECKED_AT_ONCE_BYTES {
-            return vec![Part { range, keys, is_named: true, bytes, name: None }];
+        if bytes < HINT_BYTES * asked && bytes <= CHECKED_AT_ONCE_BYTES {
+            return vec![Part { range, is_named: true, bytes, name: None }];
         }
-        let (most, end) = (CHECKED_AT_ONCE_BYTES / HINT_BYTES, keys.end);
-        let part = |keys: Range<usize>| Part {
-            range: (self.keys[keys.start], self.keys[keys.end - 1]),
+        let part = |keys: Vec<&ShortId>| Part {
+            range: (*keys[0], *keys[keys.len() - 1]),
             bytes: HINT_BYTES * keys.len(),
-            keys,
             is_named: false,
             name: None,
         };
-        keys.step_by(most).map(|start| part(start..end.min(start + most))).collect()
+        let chunks = self.keys.within(range).chunks(CHECKED_AT_ONCE_BYTES / HINT_BYTES);
+        chunks.into_iter().map(|keys| part(keys.collect())).collect()
     }
 
     /// It covers both lists, so a change of either ends it. It covers the peer, or a liar could answer for an honest one.
     fn name_of(&self, part: &Part, theirs: &RangeSummary) -> Checked {
         let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 checked range");
         hasher.update(&self.peer.map_or([0; 32], |peer| peer.0)).update(&theirs.digest);
-        hasher.update(self.keys[part.keys.clone()].as_flattened()).finalize().as_bytes().as_chunks().0[0]
+        self.keys.within(part.range).for_each(|key| _ = hasher.update(key));
+        hasher.finalize().as_bytes().as_chunks().0[0]
     }
 }
 

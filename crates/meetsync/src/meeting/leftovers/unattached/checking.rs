@@ -3,14 +3,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use itertools::Itertools;
-
 use super::{Fetching, UnattachedSwap};
 use crate::meeting::codec::{List, ShortId};
-use crate::meeting::leftovers::cross_check::{Asker, CheckMessage, Holder, Keys, Set};
-use crate::meeting::leftovers::unattached_inquiry::FIRST_LISTED;
+use crate::meeting::leftovers::cross_check::{
+    AskedKeys, Asker, CheckMessage, Holder, Keys, RangeSummary, Set,
+};
 use crate::meeting::message::UnattachedMessage;
 use crate::meeting::{Failure, Host, Result, Side};
+use crate::store::Position;
 
 #[derive(Default)]
 pub(super) struct Checking {
@@ -20,6 +20,10 @@ pub(super) struct Checking {
     has_heard_sizes: bool,
     /// The peer's sets that have yet to be begun, with their sizes.
     unchecked: VecDeque<(Set, u32)>,
+    /// The end of the view whose dead keys the first of those waits for.
+    listing_to: Option<Position>,
+    /// That set has been asked for as a whole, to see whether it is the same as this side's.
+    is_compared: bool,
     owes_done: bool,
     /// The round has left some of the peer's unattached revocations unheard, and has inquired about these keys.
     pub has_unheard: bool,
@@ -35,6 +39,11 @@ pub(super) struct Checking {
 impl Checking {
     pub fn is_done(&self) -> bool {
         !self.owes_done && self.holder.as_ref().is_none_or(|holder| holder.is_peer_done)
+    }
+
+    fn leave_first_set(&mut self) {
+        self.unchecked.pop_front();
+        (self.listing_to, self.is_compared) = (None, false);
     }
 
     /// Whether the peer's unattached revocations are still to be checked.
@@ -96,10 +105,8 @@ impl UnattachedSwap {
                 return Ok(vec![UnattachedMessage::Check(CheckMessage::Ranges(ranges))]);
             }
             CheckMessage::Ranges(List(ranges)) => {
-                let asker = check.asker.as_mut().filter(|_| check.is_waiting).ok_or(Failure::OUT_OF_TURN)?;
-                asker.on_ranges(host.ledger, &ranges)?;
+                self.on_ranges(host, &ranges)?;
                 self.useful_bytes += size_of_val(&ranges[..]) as u64;
-                check.is_waiting = false;
             }
             CheckMessage::Ask { set, named, hinted, hints } => {
                 let (keys, bytes) = holder?.answer(&self.salt, set, [&named.0, &hinted.0], &hints.0)?;
@@ -109,6 +116,22 @@ impl UnattachedSwap {
             CheckMessage::Done => holder?.is_peer_done = true,
         }
         Ok(Vec::new())
+    }
+
+    fn on_ranges(&mut self, host: &Host, ranges: &[RangeSummary]) -> Result<()> {
+        if !std::mem::take(&mut self.check.is_waiting) {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        match (&mut self.check.asker, self.check.unchecked.front(), ranges) {
+            (Some(asker), ..) => asker.on_ranges(host.ledger, ranges)?,
+            (None, Some(&(set, _)), [whole]) => {
+                if RangeSummary::of(&self.own_set(host, set)?) == *whole {
+                    self.check.leave_first_set();
+                }
+            }
+            _ => return Err(Failure::OUT_OF_TURN),
+        }
+        Ok(())
     }
 
     pub(super) fn on_found_by_check(&mut self, host: &Host, found: &[ShortId]) -> Result<()> {
@@ -122,7 +145,8 @@ impl UnattachedSwap {
         Ok(())
     }
 
-    /// This side's next message, if one is due. Listing its keys can take seconds, so that waits until it `is_quiet`.
+    /// This side's next message, if one is due. Listing its keys can take seconds, so each call does one
+    /// piece of that, and only if it `is_quiet`.
     pub(super) fn check_on(&mut self, host: &Host, is_quiet: bool) -> Result<Option<UnattachedMessage>> {
         if !self.check.owes_done || self.check.is_waiting || self.rounds == 0 || self.round.is_some() {
             return Ok(None);
@@ -149,38 +173,55 @@ impl UnattachedSwap {
                 }
                 check.asker = None;
             } else if set == Set::Unattached && !check.has_unheard {
-                check.unchecked.pop_front();
+                check.leave_first_set();
             } else if !is_quiet {
                 return Ok(None);
-            } else if let Some(next) = check.unchecked.pop_front() {
-                let (keys, own_set) = self.lists_for(host, set)?;
-                self.check.asker = Some(Asker::new(self.salt, self.peer, next, keys, own_set));
+            } else if let Some(&next) = check.unchecked.front() {
+                let own_set = self.own_set(host, set)?;
+                if let Some(keys) = self.keys_for(host, set)? {
+                    self.check.leave_first_set();
+                    self.check.asker = Some(Asker::new(self.salt, self.peer, next, keys, own_set));
+                } else if own_set.len() == next.1 as usize && !self.check.is_compared {
+                    // If the two sets are the same, the rest of the listing is needless.
+                    (self.check.is_compared, self.check.is_waiting) = (true, true);
+                    return Ok(Some(UnattachedMessage::Check(CheckMessage::WantRanges(set, 0))));
+                } else {
+                    return Ok(Some(self.still_listing()));
+                }
             }
         }
     }
 
-    /// The keys to ask about, and this side's own `set`.
-    fn lists_for(&self, host: &Host, set: Set) -> Result<(Keys, Keys)> {
-        let (store, offer) = (host.ledger.store(), &self.offer);
-        // With a whole device, the live keys are reconciled by their markers.
-        let subkeys = (store.keep().is_some() && self.is_peer_partial).then(|| host.ledger.subkeys());
-        let subkeys = subkeys.transpose()?.unwrap_or_default();
-        let dead = (set != Set::Subkeys)
-            .then(|| host.ledger.all_dead_keys(FIRST_LISTED, &host.pause()))
-            .transpose()?;
-        let dropped = store.dropped_keys()?;
-        let is_unattached =
-            |key: &ShortId| [&offer.keys, &offer.withheld].iter().any(|set| set.binary_search(key).is_ok());
-        let is_inquired = |key: &ShortId| set == Set::Unattached && self.check.inquired.contains(key);
-        let keys = (dead.iter().flat_map(|dead| &dead.unrevoked))
-            .chain(dropped.iter().filter(|key| !is_unattached(key)))
-            .chain(subkeys.unrevoked.iter())
-            .filter(|key| !is_inquired(key));
-        let keys = keys.copied().sorted_unstable().dedup().collect();
+    /// With a whole device, the live keys are reconciled by their markers.
+    fn checks_subkeys(&self, host: &Host) -> bool {
+        host.ledger.store().keep().is_some() && self.is_peer_partial
+    }
+
+    fn own_set(&self, host: &Host, set: Set) -> Result<Keys> {
         Ok(match set {
-            Set::Subkeys => (keys, subkeys.revoked),
-            Set::Unattached => (keys, offer.keys.clone()),
-            Set::Withheld => (keys, offer.withheld.clone()),
+            Set::Subkeys if self.checks_subkeys(host) => host.ledger.subkeys()?.revoked,
+            Set::Subkeys => Keys::default(),
+            Set::Unattached => self.offer.keys.clone(),
+            Set::Withheld => self.offer.withheld.clone(),
         })
+    }
+
+    /// The keys to ask about, or `None` while the dead ones are being listed.
+    fn keys_for(&mut self, host: &Host, set: Set) -> Result<Option<AskedKeys>> {
+        let mut keys = AskedKeys::default();
+        if set != Set::Subkeys {
+            let wanted = *self.check.listing_to.get_or_insert(host.view()?.end());
+            let Some(dead) = host.ledger.all_dead_keys(wanted, &host.pause())? else { return Ok(None) };
+            keys.dead = dead;
+        }
+        if self.checks_subkeys(host) {
+            keys.subkeys = host.ledger.subkeys()?.unrevoked;
+        }
+        if set == Set::Unattached {
+            keys.inquired = std::mem::take(&mut self.check.inquired);
+        }
+        keys.dropped = host.ledger.store().dropped_keys()?.all();
+        keys.unattached = [self.offer.keys.clone(), self.offer.withheld.clone()];
+        Ok(Some(keys))
     }
 }

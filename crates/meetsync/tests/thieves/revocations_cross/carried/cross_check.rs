@@ -15,15 +15,15 @@ use crate::by_hand::{Call, assert_ended_because, channel_of};
 use crate::support::dock;
 
 /// Subkeys of the devices of a region, whose coordinator is then revoked.
-struct Fallen {
-    keys: Vec<Member>,
+pub struct Fallen {
+    pub keys: Vec<Member>,
     /// The enrollments, and the coordinator's revocation.
-    history: Vec<Fact>,
-    revocations: Vec<Fact>,
+    pub history: Vec<Fact>,
+    pub revocations: Vec<Fact>,
 }
 
 impl Fallen {
-    fn new(net: &Network, count: usize) -> Self {
+    pub fn new(net: &Network, count: usize) -> Self {
         let teams = net.teams.iter().filter(|team| team[0].scope.as_str().starts_with("r1/"));
         let owners = teams.flat_map(|team| &team[1..]).collect_vec();
         let subkey = |owner: &&Member| {
@@ -41,7 +41,7 @@ impl Fallen {
     }
 }
 
-fn compact(device: &Device) {
+pub fn compact(device: &Device) {
     assert!(device.compact(&mut |_, _| {}).unwrap().dropped_facts > 0);
 }
 
@@ -114,7 +114,7 @@ fn damage_to_the_list_of_dropped_keys_costs_only_one_block() {
 }
 
 /// A cut-off tablet has left the revocations of 500 keys with the holder, which has room for 64.
-fn planted(net: &Network) -> (Fallen, Device) {
+pub fn planted(net: &Network) -> (Fallen, Device) {
     planted_with(net, 500)
 }
 

@@ -8,6 +8,7 @@ mod inquiries;
 mod large_subtrees;
 mod listing;
 mod lost_enrollments;
+mod many_dead_keys;
 mod midway;
 mod search;
 
