@@ -171,7 +171,8 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
-    """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met."""
+    """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met.
+    A digest does not tell it from its siblings, so the revocation of one of those counts too."""
     catalog, asked, named = history.catalog, call.args.get("key"), call.staleness.get("subtree")
     if not (asked and named and named in {asked}.union(*catalog.lineages(asked))):
         return False
@@ -183,9 +184,19 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
         was_complete = (visit.meeting.body or {}).get("outcome") == "complete" and visit.end + history.skew < call.start
         if not is_between or was_complete or history.keys[visit.peer.device] not in above:
             return False
-        return may_know_revoked(history, visit.peer, named, min(visit.end, call.end) + history.skew)
+        alike = {named} | siblings(catalog, named, history.keys[visit.peer.device])
+        return any(may_know_revoked(history, visit.peer, key, min(visit.end, call.end) + history.skew) for key in alike)
 
     return any(map(may_have_called, call.run.visits))
+
+
+def siblings(catalog: Any, key: str, peer: str) -> set[str]:
+    """The keys that share a sponsor at or below `peer` with `key`, and are subkeys just if that is one."""
+    def place(id: str) -> tuple[str, bool]:
+        return catalog.views[id]["author"], catalog.body(id)["role"] == "subkey"
+
+    places = {place(id) for id in catalog.enrollments.get(key, ()) if peer in (catalog.chain(id) or ())}
+    return {other for other, ids in catalog.enrollments.items() if any(place(id) in places for id in ids)}
 
 
 def may_know_revoked(history: History, run: Run, key: str, time: float) -> bool:

@@ -1,4 +1,4 @@
-"""A cut meeting explains a refusal only about a key that the peer is above, and may have held revoked."""
+"""A cut meeting explains a refusal only about a key that the peer is above, and that it may have held revoked, or a sibling of it."""
 import unittest
 
 from .. import contract
@@ -67,6 +67,12 @@ class Refusals(unittest.TestCase):
         for key in "TK":
             self.assertTrue(self.is_explained({"asked": key}), key)
 
+    def test_so_may_a_sibling_of_that_key_but_only_after_the_same_cut(self):
+        sibling = {"it names": "C", "asked": "C"}
+        self.assertTrue(self.is_explained(sibling))
+        for lies in {"the meeting": COMPLETE}, {"the holder": "d"}, {"it agrees with d again": True}, {"it names": "K", "asked": "K"}:
+            self.assertFalse(self.is_explained(sibling | lies), lies)
+
     def test_nothing_else_is(self):
         for lies in (
             {"asked": "C"},
@@ -87,7 +93,7 @@ class Refusals(unittest.TestCase):
         for lies in (
             {"the order": -1},
             {"its reply": error("not_entitled")},
-            {"its reply": error("failed"), "it is asked for": "C"},
+            {"its reply": error("failed"), "it is asked for": "D"},
             {"its reply": error("failed"), "it lists nothing new": True},
         ):
             self.assertFalse(self.is_explained(lies, DiesUnlisted), lies)
