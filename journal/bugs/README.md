@@ -890,7 +890,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
 | [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
 | [7200](bug-7200-a-thiefs-flood-under-a-root.md) | A thief's revocations stop all answers at a gate that a root calls | fixed |
-| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md). |
+| [7201](bug-7201-keys-below-a-carrier-that-are-not-named.md) | A cut meeting leaves a yes for keys that the carrier itself has revoked | open (wrong yes) |
 | [7202](bug-7202-long-removals-in-the-same-region.md) | A thief's long removals delay a removal in its region | fixed |
 | [7300](bug-7300-a-full-disk-makes-a-false-hole.md) | A full disk after a repair or a provisioning opened the gap | fixed |
 | [7301](bug-7301-the-status-misses-a-witnesss-gap.md) | The status misses a refusal that a witness's gap causes | fixed |
@@ -964,7 +964,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [11108](bug-11108-a-wiped-phone-awaits-a-former-head.md) | A wiped phone waited for a roster that no meeting brings | fixed. |
 | [11109](bug-11109-false-words-after-a-wipe.md) | After a wipe, `fact_awaited` blamed a lack of room or damage | fixed. |
 | [11110](bug-11110-an-unnamed-removal-is-given-up.md) | A removal that the device cannot name is given up after a period | open (wrong yes) |
-| [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | fixed. |
+| [11111](bug-11111-a-raise-leaves-new-keys-refused.md) | After a raise, a full team's new keys stay refused for a period | open (stall) |
 | [11200](bug-11200-a-second-folder-in-a-subvolume-misses-revocations.md) | A second folder in a Btrfs subvolume misses revocations and removals | fixed. |
 | [11201](bug-11201-a-snapshot-holds-the-room-for-revocations.md) | With one Btrfs snapshot a full disk takes no revocation, and a restart forgets them | fixed. |
 | [11202](bug-11202-a-sparse-restore-leaves-no-room.md) | After a sparse restore, a full disk loses revocations | fixed. |
@@ -1095,8 +1095,14 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12600](bug-12600-an-old-revocation-stays-on-a-partial-carrier.md) | An old revocation of another scope's subkey can stay on a partial carrier | open (wrong yes) |
 | [12601](bug-12601-a-phone-keeps-a-revocation-of-its-surplus.md) | A phone does not pass on the revocation of a subkey that it once kept | fixed. |
 | [12602](bug-12602-each-meeting-lists-all-dead-keys.md) | Each meeting listed all dead keys for itself, at 100 bytes a key | fixed. |
+| [12620](bug-12620-a-restarted-depot-stalls-on-its-dead-keys.md) | A restarted depot stalled on its dead keys | fixed. |
+| [12621](bug-12621-a-crowd-is-cut-for-the-cross-checks-memory.md) | Honest meetings were cut for the cross-check's memory | fixed. |
+| [12622](bug-12622-the-cross-check-makes-first-meetings-larger.md) | The cross-check makes a phone's first meeting with each peer larger | open (cost) |
 | [12650](bug-12650-a-late-handover-ends-a-lasting-wait.md) | A late handover, or a liar, ended the wait for verified revocations | fixed. |
 | [12651](bug-12651-shared-keys-cross-in-every-meeting.md) | Revoked keys with two sponsors crossed in every meeting | fixed. It was bred by [the search for keys](../decisions/searching-for-keys.md), and was never released. |
+| [12670](bug-12670-a-wiped-carrier-ends-a-wait.md) | A wiped carrier ended the wait for revocations that it still held | fixed. It was bred by [the search for keys](../decisions/searching-for-keys.md), and was never released. |
+| [12671](bug-12671-a-sponsors-new-keys-stay-refused.md) | A sponsor's new keys stay refused after all her revocations have come | open (stop) |
+| [12672](bug-12672-an-early-cut-refuses-all-below-a-root.md) | An early cut with a root refuses every key below her | open (stall) |
 | [12700](bug-12700-nobody-steps-back-after-a-standstill.md) | After one slow second, no caller of a crowd steps back | fixed. |
 | [12701](bug-12701-history-and-heads-wait-for-each-other.md) | History and heads wait for each other | fixed. |
 | [12750](bug-12750-a-member-who-comes-behind-the-summary.md) | A phone reports a new member's subtree as unsettled after a meeting with an equal phone | fixed. |
@@ -1116,6 +1122,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12904](bug-12904-a-start-after-years-of-turnover.md) | After years of turnover, each start stalls `status` and meetings | open (stall) |
 | [12905](bug-12905-a-repair-slows-down.md) | A repair slows down as it goes | open (cost) |
 | [12906](bug-12906-a-phone-vouches-for-a-region-that-it-was-told-is-full.md) | A phone is a witness for a region that it was told is full | open (wrong yes) |
+| [12907](bug-12907-a-thief-takes-a-quarter-of-a-roots-bulletin.md) | One stolen admin crowded other regions out of a root's bulletin | fixed. |
+| [12908](bug-12908-a-new-second-folder-never-gets-the-wait.md) | A second folder that was made anew never got a phone's wait | fixed. |
+| [12909](bug-12909-enroll-says-that-nothing-was-signed.md) | `enroll --team` said that nothing was signed, after it had enrolled the key | fixed. |
 | [12950](bug-12950-a-stalled-meeting-passes-for-finished.md) | A meeting that stalls with a few subtrees left passes for a finished one | fixed. |
 | [12951](bug-12951-the-simulator-counted-no-time-for-names.md) | The simulator took the time that names had earned for a hang | fixed. |
 | [12952](bug-12952-skipped-tests-counted-as-passed.md) | The suite counted skipped tests as passed, and could skip one file by chance | fixed. |

@@ -1,6 +1,6 @@
 # Bug 7201: a cut meeting leaves a yes for keys that the carrier itself has revoked
 
-Status: fixed. What is left is a part of [bug 78](bug-78-a-cut-meeting.md).
+Status: open (wrong yes). **A meeting that is cut before a carrier has reported all that she has revoked.** Her first few hundred bytes cover the keys of eight sponsors. If the link then breaks, the other device can still say yes to a key that she has revoked under a further sponsor, or from above before her upgrade. With release 0.3.0 on either side, her report comes only after several KB.
 
 **Found by** [an independent check](../checks/check-of-the-overtaking.md) of the argument for [bug 78](bug-78-a-cut-meeting.md). No fix bred it. It was part of that bug, which had become a case of limit A as a whole.
 
@@ -110,3 +110,5 @@ A meeting that runs to its end adds no refusal. One that is cut before the marke
 - What the carrier only carries, beyond the account's 256 names and 8 digests. That is [forced](#which-part-is-forced).
 - A cut before the 18 bytes of a ninth or later sponsor. The gate cannot tell it from a meeting in which a thief's flood alone has made the difference. For subkeys those digests are sent only in a long meeting.
 - A carrier or a gate of release 0.3.0. So is a revocation from above that the carrier signed before her upgrade, until her index is made anew: the old tables get no entries.
+
+Nobody else has checked that the second case is forced, and the third is not. So the bug stays open, with no marked test for either.
