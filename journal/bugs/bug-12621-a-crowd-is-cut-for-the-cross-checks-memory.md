@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_meeting_needs_less_memory_than_the_list_has` in `thieves/revocations_cross/carried/many_dead_keys.rs`.
 
-**Cost.** No refusal is added.
+**Cost.** No refusal is added. Merging as it reads takes more processor time: in a debug build, 16 meetings took the depot 2.5 s, where they took 0.9 s with 6 of them cut. A release build was not measured.
 
 **What is left.** A change of the dead keys makes a new list, and a meeting keeps the one that it began with. So if they change between the starts of many concurrent checks, those still hold a list each, and the budget can cut some. That was not staged.
