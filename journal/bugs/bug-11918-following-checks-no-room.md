@@ -7,3 +7,5 @@ Status: open (stall). A takeover checks the deputy's allowance only against what
 **Cause.** Only the successor's plan counts the room. A device that follows does not.
 
 **Not fixed.** No fix has been attempted yet. A device could stop following before it fills a subtree, but its team would then be cut off with the leaver.
+
+**Test.** `thieves/nothing_unasked/following.rs` is marked. A team's admin signs 3,000 rosters after the takeover, before she hears of it. The successor holds them and answers, with no warning. Once the admin has followed, the successor's allowance of 1 MB is full, and she refuses about the team. So `status` need not warn in time. The control has 20 rosters.

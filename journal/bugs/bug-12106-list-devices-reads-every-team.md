@@ -10,4 +10,6 @@ With 40,000 made-up teams in another region, a list of two keys took 1.17 s inst
 
 **Narrowed.** The command also read all rosters for `--json`, which does not print the teams, and for an empty list. It no longer does. The check's script uses `--json`, and so now passes, but the table is as slow as before.
 
-**Why it is open.** Any roster may list any key, and that key may then act for the team. So no region can be skipped. A cure needs an index from keys to teams, or a bound that makes the column `teams` incomplete again. It has no marked test, since only its time shows it.
+**Why it is open.** Any roster may list any key, and that key may then act for the team. So no region can be skipped. A cure needs an index from keys to teams, or a bound that makes the column `teams` incomplete again.
+
+**Test.** `cli/scoped_lists.rs` is marked, and runs on Linux. It counts the bytes that the daemon reads for the table of one device. Those are almost none at first, and 540 KB beside 2,000 made-up teams in another region.

@@ -26,4 +26,4 @@ Status: open (stall). If hundreds of devices call one depot over links of a few 
 
 That is no clear gain, and it needs 1 MiB for each caller that waits the second time. It was not kept. The depot was short of processor time in all four runs, so a quiet machine might show more.
 
-**Test.** None that shows it at will.
+**Test.** `meetings/revocations_cross/stepping_back.rs` is marked. It ends one meeting where the daemon would let the caller step back. The caller then has all 300 revocations, and the depot lacks her removal. The test has no crowd and no daemon, and repeats the condition from `Link::carry`. So a fix in the daemon alone would not make it pass, and would need a test of its own.

@@ -8,4 +8,9 @@ Status: open (stall). After thousands of devices have been retired, a device nee
 
 **Tried.** Nothing yet. The list would have to be kept on disk, or follow from the index.
 
-**Test.** None that is marked.
+**Test.** `thieves/revocations_cross/carried/retired.rs` is marked. It counts the reads for what `status` shows, where 500 tablets have each revoked four subkeys. It does not cover the short meetings.
+
+| the tablets are | reads just after a start | reads after maintenance |
+| --- | --- | --- |
+| in use | 20 | 8 |
+| retired | 41,870 | 12,568 |

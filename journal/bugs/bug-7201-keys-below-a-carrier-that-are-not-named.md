@@ -111,4 +111,6 @@ A meeting that runs to its end adds no refusal. One that is cut before the marke
 - A cut before the 18 bytes of a ninth or later sponsor. The gate cannot tell it from a meeting in which a thief's flood alone has made the difference. For subkeys those digests are sent only in a long meeting.
 - A carrier or a gate of release 0.3.0. So is a revocation from above that the carrier signed before her upgrade, until her index is made anew: the old tables get no entries.
 
-Nobody else has checked that the second case is forced, and the third is not. So the bug stays open, with no marked test for either.
+Nobody else has checked that the second case is forced, and the third is not. So the bug stays open.
+
+**Test.** The second case has two marked tests in `thieves/witnesses/cut_short_many_sponsors.rs`, one for each role. A root has revoked 40 devices in each of nine teams, and the link breaks after 300 bytes. The control has seven teams, since she is the eighth sponsor herself. The third case has no test.

@@ -36,6 +36,7 @@ mod outlook;
 mod pages;
 mod peers;
 mod revoking;
+mod scoped_lists;
 mod slips;
 mod snapshots;
 mod ssh_sessions;

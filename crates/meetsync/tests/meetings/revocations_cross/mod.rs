@@ -12,4 +12,5 @@ pub mod partial_carriers;
 pub mod quiet;
 pub mod reach;
 mod short_sketches;
+mod stepping_back;
 pub mod surveys;

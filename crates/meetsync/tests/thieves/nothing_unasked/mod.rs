@@ -1,4 +1,5 @@
 //! Promise 8: no tool acts unasked.
 
 pub mod decoys;
+mod following;
 pub mod handover;

@@ -14,10 +14,10 @@ use crate::by_hand::{Call, tell};
 use crate::support::{assert_no_yes, complete, device, says_yes};
 
 /// Enough for an echo, and a frame with eight digests.
-const FIRST_BYTES: usize = 300;
+pub const FIRST_BYTES: usize = 300;
 
 /// A meeting in which only so many of the carrier's `bytes` cross, once it knows that the gate is no recording.
-fn cut_after(bytes: usize, carrier: &Device, side: Side, gate: &Device) {
+pub fn cut_after(bytes: usize, carrier: &Device, side: Side, gate: &Device) {
     cut_with_news(bytes, carrier, side, gate, &[]);
 }
 

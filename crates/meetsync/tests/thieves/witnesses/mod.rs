@@ -4,6 +4,7 @@ pub mod alone;
 mod cut_short;
 mod cut_short_accounts;
 mod cut_short_at_once;
+mod cut_short_many_sponsors;
 pub mod full_subtree;
 pub mod late_enrollment;
 pub mod midway;

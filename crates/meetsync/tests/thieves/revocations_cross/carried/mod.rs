@@ -10,6 +10,7 @@ mod listing;
 mod lost_enrollments;
 mod many_dead_keys;
 mod midway;
+mod retired;
 mod search;
 
 use meetsync::fact::{Fact, Role};
