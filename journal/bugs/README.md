@@ -1125,6 +1125,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12907](bug-12907-a-thief-takes-a-quarter-of-a-roots-bulletin.md) | One stolen admin crowded other regions out of a root's bulletin | fixed. |
 | [12908](bug-12908-a-new-second-folder-never-gets-the-wait.md) | A second folder that was made anew never got a phone's wait | fixed. |
 | [12909](bug-12909-enroll-says-that-nothing-was-signed.md) | `enroll --team` said that nothing was signed, after it had enrolled the key | fixed. |
+| [12910](bug-12910-three-chance-failures-of-the-real-run.md) | The real run's judges raised three false alarms | fixed. |
+| [12911](bug-12911-a-phone-refuses-one-team-after-a-finished-meeting.md) | A phone refuses one team just after a finished meeting | open (cost) |
+| [12912](bug-12912-four-new-seeds-fail.md) | Four new seeds of the simulator fail, each for a refusal | open (cost) |
 | [12950](bug-12950-a-stalled-meeting-passes-for-finished.md) | A meeting that stalls with a few subtrees left passes for a finished one | fixed. |
 | [12951](bug-12951-the-simulator-counted-no-time-for-names.md) | The simulator took the time that names had earned for a hang | fixed. |
 | [12952](bug-12952-skipped-tests-counted-as-passed.md) | The suite counted skipped tests as passed, and could skip one file by chance | fixed. |

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The wait was written to the folders only when it changed.
 
-**Fix.** A start that finds a folder without a marker has maintenance save the waits and the gap again.
+**Fix.** A start at which the two folders' markers differ has maintenance save the waits and the gap again. A first version did so only for a folder without a marker. A further check showed the same yes after the second folder was put back from a backup.
 
-**Test.** `a_second_folder_that_is_made_anew_gets_the_wait`.
+**Test.** `a_second_folder_that_is_made_anew_or_put_back_gets_the_wait`.
 
 **Cost.** One write after such a start. A kill before that write, and then a wipe, still loses the wait.

@@ -47,3 +47,17 @@ This covers the existing tests and judges that changed between `bfbd09b2` and `d
 ## What was done
 
 The two tests that were weaker than needed have the proposed demands back, and `may_not_know` is narrowed. The documents are corrected. The open half of the full region is bug 12906, with a marked test. The test of bug 11909 is unchanged, and its file states the chance.
+
+## The later corrections
+
+Another model read these, and tried doctored stories. `siblings` has since been narrowed as it proposes.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `judge/freshness.py`, `siblings` (bug 12672) | justified, but looser than it need be | A digest cannot tell siblings apart, so the refusal is by design. But the judge asks only whether the peer may hold a sibling's revocation, and not whether the two devices may differ there. In a doctored story both held the same revocations from the start, and a cut meeting was followed by a refusal. The old judge caught it, and the new one does not. So one revoked key excuses its siblings' refusals after every later cut. The judge should also demand that one device may hold a marker under that sponsor which the other may lack. It excuses no wrong yes |
+| `tests/test_called_revoked.py` | justified, with two gaps | The lie that named C is now a true story, and D keeps its purpose. Four new lies are caught. The tests still pass if `siblings` ignores the role, or whether the sponsor is at or below the peer |
+| `judge/feeds.py` (bug 12558) | justified, and as strict as the record allows | Only a revocation that was not known to be committed when the call began stops extending what a stream owes. The cursor and rosters still extend it, and three lies are caught |
+| `judge/freshness.py`, `disowns` (bug 12559) | justified, and strict | It accepts one status, which must name that very witness and must not answer for the device's team. Every question is judged as before |
+| `judge/travel.py`, `compacted_before` | justified, and slightly wider than the product | A compacted enrollment now pays for its key's revocation. A wipe or a new disk ends that, and three lies are caught. The judge counts all that a compacting run may have held, even if the compaction did not finish or kept the enrollment, and after a restore all that any earlier run did. That loosens only the bound on orphans, and no verdict |
+| `judge/quiet.py`, planted revocations | justified, and narrow | It takes over 64 revocations below a revoked key, a chain of real meetings, and an enrollment that each device holds or has compacted. Four lies are caught. No judge demands that the cross-check delivers, so only the Rust tests hold it to that |
+| `key_search.rs`, `a_cut_search_leaves_the_wait_…` | justified; stricter for revoked keys, looser for the new key | The old last step demanded the very rule that gave the wrong yes of bug 12670. Revoked keys are now checked both at once and a period later. The new key's prompt yes is still demanded by the marked test of bug 11111, which is open again |

@@ -3,7 +3,7 @@ import math
 from collections.abc import Iterator
 
 from ..judge.findings import Findings
-from ..judge.freshness import acts_fresh, may_be_called_revoked, may_be_enrolled_since
+from ..judge.freshness import acts_fresh, may_be_called_revoked, may_be_enrolled_since, may_be_replaced_by_a_warning
 from ..judge.gap import may_have_missed, witness_may_warn
 from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
@@ -138,7 +138,7 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             elif reason == "not_agreed":
                 latest = max(meetings_that_make_due(history, call, after, staleness.get("subtree")), key=lambda meeting: meeting.start, default=None)
                 # Since then, a key's sponsor may have told of its revocation in a meeting that was cut, so a yes would be wrong.
-                has_cause = latest is None or may_be_called_revoked(history, call, latest)
+                has_cause = latest is None or may_be_called_revoked(history, call, latest) or may_be_replaced_by_a_warning(history, call, latest)
             else:
                 has_cause = lacked_room
             if not has_cause:

@@ -123,7 +123,8 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 may_be_unconfirmed = reason == "unconfirmed" and (call.start < confirmed_at and may_concern_first_branch(history, call) or may_lack_second_word(history, call))
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and (
                     may_rest_on_unsettled(history, meeting, call, before, after) or witness_lacks_roster(history, call, meeting, witness)
-                    or witness_may_warn(history, call, meeting, witness) or may_be_called_revoked(history, call, meeting))
+                    or witness_may_warn(history, call, meeting, witness) or may_be_called_revoked(history, call, meeting)
+                    or may_be_replaced_by_a_warning(history, call, meeting))
                 may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
                 is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
                 # `reasons.py` judges whether the device can be shut out.
@@ -172,7 +173,7 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
     """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met.
-    A digest does not tell it from its siblings, so the revocation of one of those counts too."""
+    A digest does not tell it from its siblings, so it is enough that the two may differ in the revocations of those."""
     catalog, asked, named = history.catalog, call.args.get("key"), call.staleness.get("subtree")
     if not (asked and named and named in {asked}.union(*catalog.lineages(asked))):
         return False
@@ -184,10 +185,28 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
         was_complete = (visit.meeting.body or {}).get("outcome") == "complete" and visit.end + history.skew < call.start
         if not is_between or was_complete or history.keys[visit.peer.device] not in above:
             return False
-        alike = {named} | siblings(catalog, named, history.keys[visit.peer.device])
-        return any(may_know_revoked(history, visit.peer, key, min(visit.end, call.end) + history.skew) for key in alike)
+        end = min(visit.end, call.end) + history.skew
+        if may_know_revoked(history, visit.peer, named, end):
+            return True
+        alike, sides = siblings(catalog, named, history.keys[visit.peer.device]), (visit.peer, call.run)
+        surely = [run.least_trust(visit.start - history.skew) for run in sides]
+        unshared = (key for key in alike if not all(held.revoked(key) and all(map(held.holds, catalog.enrollments[key])) for held in surely))
+        has_digest = any(may_know_revoked(history, visit.peer, key, end) for key in alike)
+        return has_digest and any(may_know_revoked(history, run, key, end) for key in unshared for run in sides)
 
     return any(map(may_have_called, call.run.visits))
+
+
+def may_be_replaced_by_a_warning(history: History, call: Any, since: Any) -> bool:
+    """A witness's later meeting replaces its earlier one. In that later one, since `since` began, it may have warned of the asked team."""
+    visits = [visit for visit in call.run.visits if visit.start <= call.end + history.skew]
+
+    def may_replace(later: Any) -> bool:
+        has_earlier = any(each is not later and each.peer.device == later.peer.device and each.start <= later.start for each in visits)
+        return has_earlier and (witness_may_warn(history, call, later.meeting, later.peer) or witness_lacks_roster(history, call, later.meeting, later.peer))
+
+    is_about_a_team = call.staleness["reason"] == "not_agreed" and "team" in call.args
+    return is_about_a_team and any(may_replace(visit) for visit in visits if since.start - history.skew <= visit.end)
 
 
 def siblings(catalog: Any, key: str, peer: str) -> set[str]:

@@ -9,8 +9,8 @@ from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Call, History, R
 from .lost_rosters import surely_in_force
 
 HELD_BACK = "no roster that was held back from a full disk is passed over"
-# These files of a store hold no rosters, do not say where any are, and list no awaited facts.
-APART_FROM_ROSTERS = ("home", "reserve", "reach", "cards", "unattached")
+# These files of a store hold no rosters, do not say where any are, and list no awaited facts. Nor does their damage fail an import.
+APART_FROM_ROSTERS = ("home", "reserve", "reach", "unattached")
 
 
 def check(history: History, findings: Findings) -> None:

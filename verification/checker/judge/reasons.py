@@ -2,7 +2,7 @@
 import math
 from bisect import bisect_left
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_called_revoked, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_called_revoked, may_be_ended_by_refusal, may_be_enrolled_since, may_be_replaced_by_a_warning, may_lack_second_word, recent_visits
 from .gap import may_have_missed
 from .history import DAMAGE, Call, History, Run
 from .lost_rosters import lacks_roster
@@ -163,7 +163,7 @@ def check_all_clear(history, findings, status, refusals):
             may_be_new = call.staleness["reason"] == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], status) or may_have_lost_its_witness(history, status, call))
             is_due = may_be_new or may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
             is_due = is_due or may_be_ended_by_refusal(history, status, call, run.most_trust(call.end))
-            is_due = is_due or may_be_called_revoked(history, call, status)
+            is_due = is_due or may_be_called_revoked(history, call, status) or may_be_replaced_by_a_warning(history, call, status)
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")
 
 

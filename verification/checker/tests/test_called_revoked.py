@@ -21,6 +21,9 @@ class CalledRevoked(Limits):
         self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
         self.time += 1
         self.hand_in(self.said("the holder", carrier), "rt")
+        if self.said("b holds it too", False):
+            self.hand_in("b", "rt")
+            self.time += 1
         if outcome := self.said("the meeting", CUT):
             self.call("b", "meetings", outcome, address=carrier)
         if self.said("it agrees with d again", False):
@@ -70,7 +73,7 @@ class Refusals(unittest.TestCase):
     def test_so_may_a_sibling_of_that_key_but_only_after_the_same_cut(self):
         sibling = {"it names": "C", "asked": "C"}
         self.assertTrue(self.is_explained(sibling))
-        for lies in {"the meeting": COMPLETE}, {"the holder": "d"}, {"it agrees with d again": True}, {"it names": "K", "asked": "K"}:
+        for lies in {"the meeting": COMPLETE}, {"the holder": "d"}, {"it agrees with d again": True}, {"it names": "K", "asked": "K"}, {"b holds it too": True}:
             self.assertFalse(self.is_explained(sibling | lies), lies)
 
     def test_nothing_else_is(self):

@@ -122,7 +122,7 @@ impl Gap {
         most_causes: usize,
     ) -> Result<Self> {
         let (mut copies, mut marked, mut has_unreadable) = (Vec::new(), Vec::new(), false);
-        let mut has_new_folder = false;
+        let mut markers_of_each = Vec::new();
         for (index, disk) in disks.iter().enumerate() {
             let look = || Ok((markers(&**disk)?, files::is_there(&**disk, FILE)?));
             // A second disk that fails must not keep the device from starting.
@@ -131,9 +131,9 @@ impl Gap {
             if markers.is_empty() {
                 // A start needs no write. If this fails, the next save tries again.
                 drop(disk.create(ALL_SAVED));
-                has_new_folder = true;
             }
             marked.extend(markers.iter().filter_map(|name| causes_in(name)).flatten());
+            markers_of_each.push(markers);
             match has_file.then(|| files::read_note::<(NetworkId, Waits)>(&**disk, FILE)) {
                 Some(Some((of, waits))) => copies.extend((of == network).then_some(waits)),
                 Some(None) => has_unreadable = true,
@@ -151,8 +151,9 @@ impl Gap {
         let all =
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
-        // A folder that was made anew must learn what the other one knows.
-        let is_unsaved = has_new_folder && !(waits.all.is_empty() && uncompared.is_empty());
+        // A folder that was made anew, or put back from a backup, must learn what the other one knows.
+        let is_unsaved =
+            !markers_of_each.iter().all_equal() && !(waits.all.is_empty() && uncompared.is_empty());
         let (save_at, uncompared) = (Mutex::new(is_unsaved.then(|| clock.uptime())), Mutex::new(uncompared));
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
         Ok(Self { disks, network, clock, most_causes, for_next_start, uncompared, waits, started, save_at })

@@ -233,16 +233,19 @@ fn a_wait_outlasts_a_wipe_and_an_old_copy_of_the_store() {
 }
 
 #[test]
-fn a_second_folder_that_is_made_anew_gets_the_wait() {
-    let second = FaultyDisk::default();
-    let (scene, phone) = Scene::with_phone_on(FaultyDisk::default(), Some(second.clone()));
-    let has_wait = || second.list().unwrap().iter().any(|name| name.starts_with("gap-heads-"));
-    scene.ask(&mut scene.call(&phone));
-    assert!(has_wait());
-    drop(phone);
-    second.restore(Default::default());
-    maintain(&Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap());
-    assert!(has_wait());
+fn a_second_folder_that_is_made_anew_or_put_back_gets_the_wait() {
+    for is_put_back in [false, true] {
+        let second = FaultyDisk::default();
+        let (scene, phone) = Scene::with_phone_on(FaultyDisk::default(), Some(second.clone()));
+        let has_wait = || second.list().unwrap().iter().any(|name| name.starts_with("gap-heads-"));
+        let replacement = if is_put_back { second.image() } else { Default::default() };
+        scene.ask(&mut scene.call(&phone));
+        assert!(has_wait());
+        drop(phone);
+        second.restore(replacement);
+        maintain(&Device::open(scene.platform(), scene.owner().identity(), keeping("r0")).unwrap());
+        assert!(has_wait());
+    }
 }
 
 #[test]
