@@ -61,3 +61,13 @@ Another model read these, and tried doctored stories. `siblings` has since been 
 | `judge/travel.py`, `compacted_before` | justified, and slightly wider than the product | A compacted enrollment now pays for its key's revocation. A wipe or a new disk ends that, and three lies are caught. The judge counts all that a compacting run may have held, even if the compaction did not finish or kept the enrollment, and after a restore all that any earlier run did. That loosens only the bound on orphans, and no verdict |
 | `judge/quiet.py`, planted revocations | justified, and narrow | It takes over 64 revocations below a revoked key, a chain of real meetings, and an enrollment that each device holds or has compacted. Four lies are caught. No judge demands that the cross-check delivers, so only the Rust tests hold it to that |
 | `key_search.rs`, `a_cut_search_leaves_the_wait_…` | justified; stricter for revoked keys, looser for the new key | The old last step demanded the very rule that gave the wrong yes of bug 12670. Revoked keys are now checked both at once and a period later. The new key's prompt yes is still demanded by the marked test of bug 11111, which is open again |
+
+## The judges of bug 12910
+
+A third model read these, and judged the records again. Both narrowings that it proposes were made.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| Bug 12910: `not_agreed` for a sibling's digest needs that the two devices may differ | Sound | It accepts only a subset of what the version before it accepted, and only refusals. It matches the product, which ignores a digest that equals its own. The story in which both hold the revocation now fails the judge. This was checked against the code and the stories, not against the record that first failed. |
+| Bug 12910: damage to `cards` can explain `facts_missed` with no peer | The judge was wrong, but the excuse is wider than its cause | The record bears the cause out: a bit of `cards` was flipped, an import failed as `damaged`, and the device logged that it could not name the unstored facts and opened the gap. The old judge fails the record and the new one passes it. But any damage to `cards` now counts, even in a run in which no import failed. A trial that demands a failed import in that run passes both records. No story tests this case. It excuses no answer, only refusals: this device's, and those of devices that it may have warned. |
+| Bug 12910: `not_agreed` for a team after a witness's later warning | The judge was wrong, but the excuse is not yet as strict as it can be | The record bears the cause out: the witness lost its log after a complete meeting, opened its gap, and was met three more times. `Agreements::conclude` drops the earlier agreement, and the refusals ended at the next meeting with another witness, 0.2 s later. No promise forbids that. But the excuse does not ask that the witness which warned is the one that made the answer due, nor that its later meeting may have been whole. The product keeps other witnesses' agreements, and keeps a whole one beside a cut one. Two doctored stories pass that should fail: a sound second witness has also agreed, and the later meeting is cut. A trial with both conditions fails both stories and passes both records. Had the records' answers about teams been refusals, this excuse would cover 1,865 of 3,724, and the trial 675. It excuses no wrong answer, but could hide a needless refusal, against promise 11. |

@@ -200,10 +200,13 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
 def may_be_replaced_by_a_warning(history: History, call: Any, since: Any) -> bool:
     """A witness's later meeting replaces its earlier one. In that later one, since `since` began, it may have warned of the asked team."""
     visits = [visit for visit in call.run.visits if visit.start <= call.end + history.skew]
+    witnesses = {visit.peer.device for visit in visits if visit.meeting is since or since.op == "status" and visit.start <= since.end}
 
     def may_replace(later: Any) -> bool:
         has_earlier = any(each is not later and each.peer.device == later.peer.device and each.start <= later.start for each in visits)
-        return has_earlier and (witness_may_warn(history, call, later.meeting, later.peer) or witness_lacks_roster(history, call, later.meeting, later.peer))
+        may_be_as_wide = (since.body or {}).get("outcome") != "complete" or later.complete_from <= min(later.end, call.end + history.skew)
+        is_rival = has_earlier and may_be_as_wide and later.meeting is not since and later.peer.device in witnesses
+        return is_rival and (witness_may_warn(history, call, later.meeting, later.peer) or witness_lacks_roster(history, call, later.meeting, later.peer))
 
     is_about_a_team = call.staleness["reason"] == "not_agreed" and "team" in call.args
     return is_about_a_team and any(may_replace(visit) for visit in visits if since.start - history.skew <= visit.end)

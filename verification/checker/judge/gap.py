@@ -117,7 +117,9 @@ def may_be_open(history: History, timeline: list[Any], start: float, end: float,
                 if may_be_open(history, timeline[:next(backups, 0)], start, end, passes_on, by_peer, waited):
                     return True
         elif item.start <= end:
-            if any(by_peer or not file.startswith(APART_FROM_ROSTERS) for file in item.damaged_files):
+            may_have_failed_import = any(each.op == "facts" and each.error and each.start <= end for each in item.all_calls)
+            apart = APART_FROM_ROSTERS if may_have_failed_import else (*APART_FROM_ROSTERS, "cards")
+            if any(by_peer or not file.startswith(apart) for file in item.damaged_files):
                 return True
             if (item.on_damage or item.follows_loss) and may_lack_names(timeline[:place]):
                 return True
