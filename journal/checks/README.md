@@ -118,3 +118,6 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [changed-tests-after-0.3.0](changed-tests-after-0.3.0.md) | The tests, judges and promises that changed after release 0.3.0: three excuses narrowed, and what is still too loose |
 | [fixes-after-0.3.0-counted](fixes-after-0.3.0-counted.md) | How many bugs the first fixes after release 0.3.0 ended and bred, and what was not measured |
 | [speed-after-0.3.0-counted](speed-after-0.3.0-counted.md) | The same for the work on speed that followed |
+| [older-bugs-counted](older-bugs-counted.md) | The same for the older wrong answers and the stalls at the limits |
+| [failing-disks-counted](failing-disks-counted.md) | The older cases of failing disks and old data, one by one |
+| [changed-tests-of-the-older-bugs](changed-tests-of-the-older-bugs.md) | Second readings of the tests and judges that those fixes changed |

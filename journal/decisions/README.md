@@ -42,6 +42,9 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | [datagrams](datagrams.md) | A revocation fits 106 bytes, with no connection |
 | [salts](salts.md) | Probes ask about no sponsor twice and are paced, so that floods' limits do not hang on a salt |
 | [older-peers](older-peers.md) | A peer from before release 0.1.0 only swaps revocations |
+| [cross-check](cross-check.md) | A device asks about every key whose enrollment it holds or has compacted |
+| [searching-for-keys](searching-for-keys.md) | A full subtree's unnamed revocations are fetched at the end of a meeting |
+| [floods-yield](floods-yield.md) | A flood's slices wait for the search of other subtrees |
 | [bluetooth](bluetooth.md) | A beacon of 13 bytes, and one schedule and one loop for every kind of link |
 | [revocation-first](revocation-first.md), [floods](floods.md) | The first design's handshake, and its recognition of floods (*superseded*) |
 
@@ -179,6 +182,7 @@ Each entry is one key decision: the problem, the options with their numbers, the
 | entry | its subject |
 | --- | --- |
 | [lean-devices](lean-devices.md) | A partial device keeps every team's heads, and answers for any team's members |
+| [groups-of-spans](groups-of-spans.md) | A phone's many kept spans are compared in groups |
 | [uncompared-heads](uncompared-heads.md) | What a partial device answers after a peer of release 0.2.0 |
 | [latest-removals](latest-removals.md) | The latest removals are named with the first answers |
 | [heads-first](heads-first.md) | Whole devices that cannot answer yet compare heads first |

@@ -15,7 +15,7 @@ The suite had not seen this, because its network has three regions. There every 
 All of it is in the leader's order of questions (`meeting/reconcile/leader/floods.rs`). A listener of release 0.3.0 leads as before.
 
 - History waits for heads only if they are next.
-- A large part that differs over eight times as much as the median part is taken for a flood. So are one key's own items, if they are most of a large difference. The light parts beside such a part are not.
+- A large part that differs over eight times as much as the median part is taken for a flood. So are one key's own admins and devices, if they are most of a large difference. For subkeys that rule bred [bug 12920](../bugs/bug-12920-a-long-meeting-ends-in-a-slow-search.md). The light parts beside such a part are not.
 - A flood's slices wait for the lines of the sponsors on their own chain, until they have earned an eighth of what was asked for. They do not count against the room of other tasks.
 - Once a region has turned out to be mostly a flood, the other large regions are divided at once.
 - Markers of members do not yield where the members are agreed, since those revoke keys that the peer may trust. Revocations and removals that are announced, named or probed for do not pass through the search, and are not affected.

@@ -152,8 +152,8 @@ impl Gap {
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
         let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
         // A folder that was made anew, or put back from a backup, must learn what the other one knows.
-        let is_unsaved =
-            !markers_of_each.iter().all_equal() && !(waits.all.is_empty() && uncompared.is_empty());
+        let has_any_wait = !(waits.all.is_empty() && uncompared.is_empty());
+        let is_unsaved = has_any_wait && !markers_of_each.iter().all_equal();
         let (save_at, uncompared) = (Mutex::new(is_unsaved.then(|| clock.uptime())), Mutex::new(uncompared));
         let (waits, started) = (Mutex::new(Arc::new(waits)), Mutex::new(Some(clock.uptime())));
         Ok(Self { disks, network, clock, most_causes, for_next_start, uncompared, waits, started, save_at })

@@ -162,7 +162,10 @@ impl Task {
         };
         let is_all_flood = self.is_flood && !parts.iter().any(|(span, size)| is_outlier(span, *size));
         // Cuts pass over sponsors with one child, so a key's flood may come in even parts without ever being an outlier.
-        let of_one_key = parts.iter().filter(|(span, _)| is_own(span)).map(|(_, size)| size.difference);
+        // Only members count: an honest backlog of subkeys looks the same, and yielding would slow the end of its search.
+        let is_own_members = |span: &Span| is_own(span) && Tier::of(&span.start) <= Tier::Members;
+        let of_one_key =
+            parts.iter().filter(|(span, _)| is_own_members(span)).map(|(_, size)| size.difference);
         let is_one_key_heavy = of_one_key.fold(0, u64::saturating_add) > slice.max(all / 2);
         for (span, size) in parts {
             // Only larger slices than these, or else the same span could be divided and joined for ever.
@@ -179,7 +182,8 @@ impl Task {
             } else {
                 let failures = u8::from(self.must_divide());
                 let stands_out = size.difference > all / 4 || is_outlier(&span, size);
-                let is_flood = is_all_flood || is_outlier(&span, size) || (is_one_key_heavy && is_own(&span));
+                let is_flood =
+                    is_all_flood || is_outlier(&span, size) || (is_one_key_heavy && is_own_members(&span));
                 // Answers about others would wait for it, and members seldom differ so much but by a flood.
                 let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
                 let size = SpanSize {

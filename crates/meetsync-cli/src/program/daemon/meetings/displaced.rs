@@ -70,4 +70,11 @@ mod tests {
         assert_eq!(lasts(|second| (second * 1000, second < 45)), 50, "a very poor link");
         assert_eq!(lasts(|second| (second << 20, true)), 120, "it lies");
     }
+
+    /// Its 130 kB take 13 s, since the depot is short of processor time.
+    #[test]
+    #[should_panic(expected = "it is cut just before its end")] // Known issue: bug 12921.
+    fn a_short_meeting_that_moves_is_not_cut_on_a_slow_depot() {
+        assert!(lasts(|second| (second.min(13) * 10_000, false)) > 13, "it is cut just before its end");
+    }
 }
