@@ -12,7 +12,7 @@ Status: open (stall). A device whose disk is full is sent the same revocations o
 
 **Weighed.** Sending only samples, as to a full subtree, would save the bytes. But a full disk keeps those revocations while it has room for them, and they would stay behind. A survey that every meeting had to finish would cost a full device 8 bytes for each trusted key in the network, each time.
 
-**Test.** `and_also_to_a_full_one` in `meetings/same_facts/no_room/resent.rs`.
+**Test.** `and_also_to_a_full_one` in `meetings/same_facts/no_room/resent.rs`. What is left has a marked test beside it, in `resent_bytes.rs`. With 2,000 revoked subkeys, the first and the third meeting each move about 3.3 MB.
 
 **Cost.** Up to 16 names, or 128 bytes, and their reads, for each declined revocation. That ends after one pass. No refusal.
 

@@ -3,6 +3,7 @@
 pub mod answers;
 mod bulletin_room;
 pub mod bulletins;
+mod crowded_teams;
 mod new_devices;
 mod older_peers;
 pub mod requests;
