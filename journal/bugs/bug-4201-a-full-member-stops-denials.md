@@ -11,3 +11,5 @@ A listed tablet signed 40,000 subkeys. After twelve finished meetings with whole
 **Tried, and undone.** [To need those slots only before it has caught up](bug-4201-no-slots-once-caught-up.patch). It then [denied a member's subkey](bug-4420-a-partial-device-denies-a-members-subkey.md), and a wrong no is worse than this refusal. To leave out only the full subtrees would still deny a subkey that lies in one.
 
 The marked test is `a_partial_gate_still_denies_the_keys_that_are_not_listed`.
+
+**It can fail the suite by chance.** In one of 133 repeats of the real run, a roster listed a subkey of a thief whose subtree was full, and a phone refused a denial for that team. The judge has no allowance for this bug.

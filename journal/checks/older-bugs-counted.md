@@ -4,7 +4,7 @@ This follows [the count of the work on speed](speed-after-0.3.0-counted.md). It 
 
 | | bugs |
 | --- | --- |
-| Filed, from 12600 to 12952 | 41, of which 26 are fixed, 14 are open, and one is a case of limit C |
+| Filed, from 12600 to 12952 | 41, of which 25 are fixed, 15 are open, and one is a case of limit C |
 | Earlier wrong yeses fixed | 146, 2400, 10801, 11215 and 12452. Also 481, where the peer holds the enrollment |
 | Earlier stalls and costs fixed | 2012, 2454, 6200, 8903, 10802, 11019 and 11900 to 11906. Also 11908, which had been fixed before, and 11909, up to a size |
 | Earlier ones that were a judge's mistake | 12557, 12558 and 12559 |
@@ -16,7 +16,7 @@ This follows [the count of the work on speed](speed-after-0.3.0-counted.md). It 
 | Moved from "What no system can do" back to the known issues | 13, of which 2400 is fixed |
 | Open in the whole project | 120, of which 21 are a wrong yes, 5 another wrong answer, one a loss, and 5 need old data |
 
-The wrong yeses that are open are 3, 13, 772, 1015, 1320, 1522, 2353, 3384, 4260, 5104, 7201, 9900, 11110, 11600, 12400, 12450, 12451, 12600, 12802, 12852 and 12906. Eight of them had been listed as limits.
+The wrong yeses that are open are 3, 13, 772, 1015, 1320, 1522, 2353, 3384, 4260, 5104, 7201, 9900, 11110, 11600, 12400, 12450, 12451, 12600, 12802, 12852 and 12906. Nine of them had been listed as limits.
 
 ## Bred by fixes
 
@@ -32,7 +32,7 @@ Bugs 12911 and 12912 are not traced, and may be bred too. Bug 12672 lets one sto
 - Three independent checks tried `bfbd09b2`: the core at 30 million facts, the clients against the promises, and the operator's tools. They found bugs 12850, 12851, 12900 to 12905 and 12950. TLS on real connections and guardians' petitions were not tried.
 - Three more tried the changes, and found bugs 12620 to 12622, 12670 to 12672, and 12907 to 12909.
 - [A fleet of 40,000](../decisions/whole-fleet-third.md) ran `bfbd09b2`, and so none of these fixes.
-- Four of about 135 repeats of the real run failed, at a load of 50 to 230. Two were the judges' mistakes, and are mended. The others are bugs 12911 and 4201, and can still fail the suite. So can bug 12921 on a starved machine.
+- Four of 133 repeats of the real run failed, at a load of 50 to 230. Two were the judges' mistakes, and are mended. The others are bugs 12911 and 4201, and can still fail the suite. So can bug 12921 on a starved machine.
 - Four of 2,000 new seeds of the simulator failed, which is bug 12912.
 - None of these fixes was timed on an idle machine.
 
