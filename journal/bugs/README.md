@@ -1128,6 +1128,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12910](bug-12910-three-chance-failures-of-the-real-run.md) | The real run's judges raised three false alarms | fixed. |
 | [12911](bug-12911-a-phone-refuses-one-team-after-a-finished-meeting.md) | A phone refuses one team just after a finished meeting | open (cost) |
 | [12912](bug-12912-four-new-seeds-fail.md) | Four new seeds of the simulator fail, each for a refusal | open (cost) |
+| [12913](bug-12913-a-revocation-may-be-missing-after-a-compaction.md) | The judge missed a revocation after a compaction | open (loss) |
 | [12920](bug-12920-a-long-meeting-ends-in-a-slow-search.md) | A long meeting of revoked subkeys ended in a slow search | fixed. |
 | [12921](bug-12921-a-starved-depot-cuts-short-meetings.md) | A depot that is short of processor time cuts a crowd's short meetings | open (stall) |
 | [12950](bug-12950-a-stalled-meeting-passes-for-finished.md) | A meeting that stalls with a few subtrees left passes for a finished one | fixed. |
