@@ -8,4 +8,4 @@ The thief must meet each device, and again after each whole witness. A device th
 
 **Rejected.** Counting each key only once in a period would bring back the wrong yes, since an honest old depot is met several times a day. The bug ends when a release no longer gives full meetings to 0.2.0.
 
-**Test.** `test_a_stolen_key_that_runs_the_previous_release_stops_no_answer` is marked.
+**Test.** `test_a_stolen_key_that_runs_release_0_2_0_stops_no_answer` is marked.

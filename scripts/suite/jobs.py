@@ -13,7 +13,10 @@ from .scheduling import Job, Kind
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 # Every job tests this one build of the program.
 PROGRAM = TARGET / "debug/meetsync"
-PREVIOUS_PROGRAM = TARGET / "previous-release/meetsync"
+EARLIER_PROGRAMS = {
+    "MEETSYNC_PREVIOUS": str(TARGET / "earlier-releases/0.3.0/meetsync"),
+    "MEETSYNC_0_2_0": str(TARGET / "earlier-releases/0.2.0/meetsync"),
+}
 PROCESS_TESTS = "crates/meetsync-cli/tests/processes"
 TOOLS = "age ip python openssl java jna npm chromium ssh sshd cc dbus nft strace unshare btrfs"
 # The Rust tests of these packages start real daemons.
@@ -77,14 +80,13 @@ def process_test(line: str) -> Iterator[Job]:
     name = line.strip()
     command = [str(TARGET / "processes/bin/python"), "-B", f"{PROCESS_TESTS}/run.py", "--exact", name]
     after = (PREVIOUS,) if name.partition(".")[0] in modules_with_previous_release() else ()
-    environment = {"MEETSYNC_PREVIOUS": str(PREVIOUS_PROGRAM)}
-    yield Job(f"processes {name}", command, Kind.REAL_TIME, after, environment=environment, if_skipped_prints=f"{name} ... skipped")
+    yield Job(f"processes {name}", command, Kind.REAL_TIME, after, environment=EARLIER_PROGRAMS, if_skipped_prints=f"{name} ... skipped")
 
 
 @cache
 def modules_with_previous_release() -> set[str]:
-    """Their tests are skipped if they start before that program is built."""
-    return {file.stem for file in Path(PROCESS_TESTS).rglob("test_*.py") if "PREVIOUS" in file.read_text()}
+    """Their tests are skipped if they start before those programs are built."""
+    return {file.stem for file in Path(PROCESS_TESTS).rglob("test_*.py") if "from releases import" in file.read_text()}
 
 
 def jobs_for_artifact(line: str) -> Iterator[Job]:

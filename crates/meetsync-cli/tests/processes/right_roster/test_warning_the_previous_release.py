@@ -2,20 +2,20 @@
 
 import shutil
 import unittest
-from pathlib import Path
 
+from releases import Release020, needs_0_2_0
 from support import YES, ProcessTest
-from test_previous_release import PREVIOUS, TEAM, Previous
+from test_previous_release import TEAM
 
 
-@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
+@needs_0_2_0
 class AnOldGate(ProcessTest):
     def test_it_does_not_allow_the_removed_member(self):
         root = self.founder()
         alma, depot, member = root.sponsor("alma", "--role", "admin"), root.sponsor("depot"), root.sponsor("member").key
         root.serve().ok("roster", "add", TEAM, member, "--new-team", "--even-if-stale")
         root.ok("roster", "add", "south", member, "--new-team", "--even-if-stale")
-        gate = Previous(self, "gate")
+        gate = Release020(self, "gate")
         request = gate.ok("join", root.ok("invite")["invitation"])["request"]
         gate.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
         for device in alma, depot, gate:

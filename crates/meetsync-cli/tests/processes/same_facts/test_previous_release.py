@@ -1,30 +1,21 @@
-"""Meetings with the real program of the previous release, which scripts/build-previous-release builds."""
+"""Meetings with the real programs of the previous release, which is 0.3.0, and of release 0.2.0."""
 
-import os
 import shutil
 import unittest
-from pathlib import Path
 
 from known_issues import known_issue
-from support import NO, STALE, YES, Device, ProcessTest
+from releases import Previous, Release020, needs_0_2_0, needs_previous
+from support import NO, STALE, YES, ProcessTest
 from test_kept_in_repair import enroll
 
-PREVIOUS = os.environ.get("MEETSYNC_PREVIOUS", "")
 TEAM = "north/a"
 
 
-class Previous(Device):
-    """A device that runs the previous release, until it is upgraded."""
+class Meetings:
+    """What holds with either release."""
 
-    is_upgraded = False
+    earlier: type[Previous]
 
-    def command(self, *arguments):
-        program, *rest = super().command(*arguments)
-        return [program if self.is_upgraded else PREVIOUS, *rest]
-
-
-@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
-class WithThePreviousRelease(ProcessTest):
     def begin(self, root, depot):
         """A root and a depot that have met, and a team of three."""
         self.root, self.depot = root, depot
@@ -51,26 +42,26 @@ class WithThePreviousRelease(ProcessTest):
         self.assertEqual(caller.ok("status")["facts"], called.ok("status")["facts"])
 
     def test_it_calls_with_the_news(self):
-        self.begin(Previous(self, "root"), self.device("depot"))
+        self.begin(self.earlier(self, "root"), self.device("depot"))
         self.assert_one_meeting_brings_the_news(self.root, self.depot)
 
     def test_it_is_called_for_the_news(self):
-        self.begin(Previous(self, "root"), self.device("depot"))
+        self.begin(self.earlier(self, "root"), self.device("depot"))
         self.assert_one_meeting_brings_the_news(self.depot, self.root)
 
     def test_it_calls_for_the_news(self):
-        self.begin(self.device("root"), Previous(self, "depot"))
+        self.begin(self.device("root"), self.earlier(self, "depot"))
         self.assert_one_meeting_brings_the_news(self.depot, self.root)
 
     def test_it_is_called_with_the_news(self):
-        self.begin(self.device("root"), Previous(self, "depot"))
+        self.begin(self.device("root"), self.earlier(self, "depot"))
         self.assert_one_meeting_brings_the_news(self.root, self.depot)
 
     def test_it_takes_no_word_about_teams_from_a_device_whose_full_disk_has_missed_facts(self):
         """The depot is sent only a subkey, so that it cannot name what a peer may hold back."""
         self.begin(self.device("root"), self.device("depot"))
         self.root.sponsor("overall", "--role", "admin")
-        phone = Previous(self, "phone")
+        phone = self.earlier(self, "phone")
         request = phone.ok("join", self.root.ok("invite")["invitation"], "--name", "phone")["request"]
         phone.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
         for device in phone, self.depot:
@@ -91,7 +82,7 @@ class WithThePreviousRelease(ProcessTest):
         self.assertEqual(self.answers(phone), [YES, NO, NO])
 
     def assert_it_finishes_its_call_to_a_phone(self, devices_of_the_root):
-        self.begin(self.device("root"), Previous(self, "depot"))
+        self.begin(self.device("root"), self.earlier(self, "depot"))
         enroll(self.root, devices_of_the_root, scope=TEAM)
         phone = self.phone = self.device("phone")
         request = phone.ok("join", self.root.ok("invite")["invitation"], "--keep", TEAM)["request"]
@@ -106,8 +97,7 @@ class WithThePreviousRelease(ProcessTest):
     def test_it_finishes_its_call_to_a_phone_of_a_large_team(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
 
-    @known_issue(10403, "it has waited for questions")
-    def test_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe(self):
+    def assert_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe(self):
         self.assert_it_finishes_its_call_to_a_phone(30)
         self.phone.stop()
         shutil.rmtree(self.phone.dir / "store")
@@ -117,7 +107,7 @@ class WithThePreviousRelease(ProcessTest):
         self.assertEqual((reports[1]["outcome"], reports[1]["unsettled"]), ("partial", []), "it has waited for questions")
 
     def test_its_removal_of_a_member_ends_the_yes_on_a_phone_of_another_region(self):
-        self.begin(self.device("root"), Previous(self, "depot"))
+        self.begin(self.device("root"), self.earlier(self, "depot"))
         phone, request = self.root.request("phone", "--keep", "south")
         phone.ok("accept", self.root.ok("enroll", request, "--scope", "south", "--even-if-stale", "--yes")["welcome"])
         phone.serve().ok("meet", self.root.address)
@@ -128,7 +118,7 @@ class WithThePreviousRelease(ProcessTest):
         self.assertNotEqual(self.answers(phone)[0], YES, "the depot has the removal")
 
     def test_its_store_opens_whole_after_the_upgrade(self):
-        self.begin(Previous(self, "root"), Previous(self, "depot"))
+        self.begin(self.earlier(self, "root"), self.earlier(self, "depot"))
         self.depot.meet(self.root)
         facts = self.depot.ok("status")["facts"]
         self.depot.stop()
@@ -136,6 +126,31 @@ class WithThePreviousRelease(ProcessTest):
         self.assertEqual(self.depot.serve().ok("status")["facts"], facts)
         self.assertEqual(self.depot.standing(self.stolen), "revoked")
         self.assert_one_meeting_brings_the_news(self.depot, self.root)
+
+
+@needs_previous
+class WithThePreviousRelease(Meetings, ProcessTest):
+    earlier = Previous
+
+    def test_it_is_a_witness_for_the_teams_of_other_regions(self) -> None:
+        self.begin(self.device("root"), Previous(self, "depot"))
+        phone, request = self.root.request("phone", "--keep", "south")
+        phone.ok("accept", self.root.ok("enroll", request, "--scope", "south", "--even-if-stale", "--yes")["welcome"])
+        self.depot.meet(self.root)
+        self.assertEqual(phone.serve().ok("meet", self.depot.address)["unsettled"], [])
+        self.assertEqual([self.answers(phone)[0], phone.ok("roster", "show", TEAM)["roster"]["version"]], [YES, 2])
+
+    def test_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe(self) -> None:
+        self.assert_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe()
+
+
+@needs_0_2_0
+class WithRelease020(Meetings, ProcessTest):
+    earlier = Release020
+
+    @known_issue(10403, "it has waited for questions")
+    def test_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe(self) -> None:
+        self.assert_it_also_finishes_its_call_to_one_that_is_not_confirmed_after_a_wipe()
 
 
 if __name__ == "__main__":

@@ -1,16 +1,17 @@
-"""A phone keeps a team of which a root has enrolled over 24 devices, and dials a depot of the previous release."""
+"""A phone keeps a team of which a root has enrolled over 24 devices, and dials a depot of release 0.2.0."""
 
 import contextlib
 import socket
 import threading
 import time
 import unittest
-from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from support import NO, YES, Device, ProcessTest
+from known_issues import known_issue
+from releases import Previous, Release020, needs_0_2_0, needs_previous
+from support import NO, YES, Device, ProcessTest, comes_to_hold
 from test_memory_for_orphans import orphan
-from test_previous_release import PREVIOUS, TEAM, Previous
+from test_previous_release import TEAM
 
 
 def carry(source, sink, most_bytes):
@@ -21,7 +22,7 @@ def carry(source, sink, most_bytes):
         sink.shutdown(socket.SHUT_RDWR)
 
 
-@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
+@needs_0_2_0
 class LargeTeam(ProcessTest):
     def begin(self, root, role="device", facts_per_region=1000):
         root.ok("found")
@@ -72,7 +73,7 @@ class LargeTeam(ProcessTest):
         return [self.phone.run("check", key, "--team", TEAM).returncode for key in (self.phone.key, self.unlisted)]
 
     def test_a_short_meeting_settles_the_team(self):
-        self.begin(Previous(self, "root"))
+        self.begin(Release020(self, "root"))
         self.phone.stop()
         self.sign_roster(2)
         self.phone.serve().run("meet", self.link_that_breaks_after(150_000))
@@ -87,17 +88,21 @@ class LargeTeam(ProcessTest):
     def test_control_a_depot_of_this_release_sends_nothing_twice(self):
         self.assert_an_idle_meeting_is_short(Device(self, "root"))
 
-    def test_nor_does_one_of_the_previous_release(self):
-        self.assert_an_idle_meeting_is_short(Previous(self, "root"))
-
-    def test_nor_if_each_other_region_is_small(self):
+    @needs_previous
+    def test_nor_does_one_of_the_previous_release(self) -> None:
         self.assert_an_idle_meeting_is_short(Previous(self, "root"), facts_per_region=100)
 
+    def test_nor_does_one_of_release_0_2_0(self):
+        self.assert_an_idle_meeting_is_short(Release020(self, "root"))
+
+    def test_nor_if_each_other_region_is_small(self):
+        self.assert_an_idle_meeting_is_short(Release020(self, "root"), facts_per_region=100)
+
     def test_nor_if_all_of_them_would_fit_one_sketch(self):
-        self.assert_an_idle_meeting_is_short(Previous(self, "root"), facts_per_region=10)
+        self.assert_an_idle_meeting_is_short(Release020(self, "root"), facts_per_region=10)
 
     def test_orphans_cross_both_ways_though_the_phone_hangs_up(self):
-        self.begin(Previous(self, "root"))
+        self.begin(Release020(self, "root"))
         for device in (self.root, self.phone):
             self.assertEqual(device.api("POST", "/v1/facts", {"facts": [orphan(self.network)]})[0], 200)
         report = self.phone.ok("meet", self.root.address)
@@ -105,7 +110,7 @@ class LargeTeam(ProcessTest):
         self.assertLess(report["bytes_received"], 100_000)
 
     def test_so_do_revocations_and_removals(self):
-        self.begin(Previous(self, "root"), "admin")
+        self.begin(Release020(self, "root"), "admin")
         teams, fallen = [TEAM, f"{TEAM}/other"], [self.enroll("device", TEAM)[0] for _ in range(2)]
         for version, members in [(2, [self.phone.key, self.unlisted]), (3, [self.phone.key])]:
             self.phone.ok("meet", self.root.address)
@@ -123,8 +128,8 @@ class LargeTeam(ProcessTest):
             self.assertEqual([device.run("check", key.hex()).returncode for key in keys], [NO, NO])
 
     def assert_an_empty_one_that_dials_the_phone_gets_no_answer(self, *keep):
-        self.begin(Previous(self, "root"))
-        empty = Previous(self, "empty")
+        self.begin(Release020(self, "root"))
+        empty = Release020(self, "empty")
         request = empty.ok("join", self.root.ok("invite")["invitation"], "--name", "empty", *keep)["request"]
         empty.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", TEAM)["welcome"])
         empty.serve()
@@ -141,10 +146,20 @@ class LargeTeam(ProcessTest):
         self.assert_an_empty_one_that_dials_the_phone_gets_no_answer("--keep", TEAM)
 
     def test_a_meeting_that_the_depot_dials_is_not_cut(self):
-        self.begin(Previous(self, "root"))
+        self.begin(Release020(self, "root"))
         self.sign_roster(2)
         self.assertEqual(self.root.ok("meet", self.phone.address)["outcome"], "partial")
         self.assertEqual(self.phone.ok("roster", "show", TEAM)["roster"]["version"], 2)
+
+    @known_issue(7102, "the depot calls it cut")
+    def test_nor_is_one_that_the_phone_dials(self) -> None:
+        self.begin(Release020(self, "root"))
+        self.assertEqual(self.phone.ok("meet", self.root.address)["outcome"], "partial")
+        self.assertTrue(comes_to_hold(lambda: len(self.depots_outcomes()) == 2))
+        self.assertEqual(self.depots_outcomes(), ["partial"] * 2, "the depot calls it cut")
+
+    def depots_outcomes(self) -> list[str]:
+        return [meeting["report"]["outcome"] for meeting in self.root.api("GET", "/v1/meetings")[1]["meetings"]]
 
 
 if __name__ == "__main__":

@@ -2,16 +2,16 @@
 
 import time
 import unittest
-from pathlib import Path
 
 from known_issues import known_issue
+from releases import Release020, needs_0_2_0
 from support import YES, Device, ProcessTest
-from test_previous_release import PREVIOUS, TEAM, Previous
+from test_previous_release import TEAM
 
 OWN_TEAM = "south/a"
 
 
-@unittest.skipUnless(Path(PREVIOUS).is_file(), "MEETSYNC_PREVIOUS names no program")
+@needs_0_2_0
 class AfterAPeerThatComparesNoHeads(ProcessTest):
     def setUp(self) -> None:
         super().setUp()
@@ -20,7 +20,7 @@ class AfterAPeerThatComparesNoHeads(ProcessTest):
         self.root.serve()
         for team in TEAM, OWN_TEAM:
             self.root.ok("roster", "add", team, self.stays, self.leaves, "--new-team", "--even-if-stale")
-        self.depot = self.member(Previous(self, "depot"))
+        self.depot = self.member(Release020(self, "depot"))
 
     def member(self, device: Device, keep: str = "", settings: str = "") -> Device:
         """It has caught up, and has then met the root again."""
@@ -84,7 +84,7 @@ class AfterAPeerThatComparesNoHeads(ProcessTest):
     def test_an_old_phone_counts_only_if_it_keeps_another_region(self) -> None:
         phone = self.phone()
         for keep, answer in ("south", "yes"), ("north", "not_kept"):
-            phone.ok("meet", self.member(Previous(self, keep), keep).address)
+            phone.ok("meet", self.member(Release020(self, keep), keep).address)
             self.assertEqual(self.answer(phone), answer)
 
     def test_another_phone_will_do_once_the_peer_is_revoked(self) -> None:
@@ -112,7 +112,7 @@ class AfterAPeerThatComparesNoHeads(ProcessTest):
         self.assertNotEqual(self.answer(phone, self.leaves), "yes", "the depot had the removal")
 
     @known_issue(10000, "a stolen key has stopped an answer")
-    def test_a_stolen_key_that_runs_the_previous_release_stops_no_answer(self) -> None:
+    def test_a_stolen_key_that_runs_release_0_2_0_stops_no_answer(self) -> None:
         phone = self.phone()
         self.depot.ok("meet", phone.address)
         self.assertEqual(self.answer(phone), "yes", "a stolen key has stopped an answer")
