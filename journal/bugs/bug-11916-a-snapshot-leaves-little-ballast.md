@@ -7,3 +7,5 @@ Status: open (stall). If a snapshot or a copy on Btrfs or XFS shares the ballast
 **Cause.** Deleting a file frees no block that a snapshot holds. Only the ballast's files without a name are safe from that, and they last only as long as the process. See [the decision](../decisions/room-that-is-real.md).
 
 **Not fixed.** No fix has been attempted yet.
+
+**Test.** `it_also_does_beside_a_snapshot`, in `store/real_room.rs`, is marked. A ballast of 16 MiB gives room for 128 facts of 30 KB.

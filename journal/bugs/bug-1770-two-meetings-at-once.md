@@ -43,5 +43,6 @@ Two simpler ways fail. Owing only the revocations that were held at link-up does
 
 A meeting must end, so it does this twice at most. It is still partial, with a true reason, after a third such burst, after one that crosses the leader's last message, or with a peer of an earlier release.
 The schedule then dials again after 2 s, outside the routine budget: `a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budget`. The history checker still reports such a meeting.
+The marked test is `also_if_a_burst_comes_just_as_the_meeting_ends`.
 
 An independent check gave real daemons up to three bursts at random flights of 1,300 meetings, and of 460 with 0.2.0, and cut some. It saw no wrong yes, and found [bug 5420](bug-5420-a-second-burst-undid-the-first-take-up.md).

@@ -15,4 +15,5 @@ A wiped depot offers every revoked subkey as an orphan, and so does any device a
 **Cost.** By arithmetic about 350 bytes for each signer, until memory is released.
 
 **What is left.** The orphans still cross, which is 970 KB once for each phone. They are valid revocations within limit D's bounds, and withholding them would widen limit H. The sums are still added up for each message, in memory, which is now a third of such a meeting's work.
-On test builds the check's script fell from 19.7 s of processor and 8 cut meetings to 6.5 s and 4. It allows 2 s, and so still fails there. What is left is a matter of time, and has no marked test.
+On test builds the check's script fell from 19.7 s of processor and 8 cut meetings to 6.5 s and 4. It allows 2 s, and so still fails there.
+The marked test is `they_also_do_after_one_has_met_a_depot_that_lacks_the_enrollments`: with 2,000 orphans, 1,184 cross between two phones in 3 s, and the meeting is cut.

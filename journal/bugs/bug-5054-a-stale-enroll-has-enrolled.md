@@ -12,6 +12,6 @@ A restarted coordinator had met only a phone that keeps another team. The comman
 
 **Tests:** `TeamNotAgreed` in `test_half_done.py`. Both failed before.
 
-**Cost.** One more question. The same commands fail as before, and `--no-team` still enrolls. They remain two signatures: if the agreement ends in the moment between them, the same command finishes the work when it is run again.
+**Cost.** One more question. The same commands fail as before, and `--no-team` still enrolls. They remain two signatures: if the agreement ends in the moment between them, the same command finishes the work when it is run again. For a key that inherits a place, that moment lasts while the command asks whether to sign the roster. The marked test `test_a_command_that_refuses_as_stale_has_not_enrolled` restarts the daemon there.
 
 A second check reran the case, and enrolled into a new and an existing team on a partial device.

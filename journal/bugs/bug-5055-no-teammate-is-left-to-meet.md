@@ -12,6 +12,6 @@ A coordinator enrolled a tablet with `--team north/team-17` and no `--scope`, an
 
 **Test:** `a team that lists a revoked key of another scope is yet to meet`, which failed before.
 
-**Cost.** While there is a revocation to show, `status` and the console read each team's roster once, as `enroll` does. On a busy machine, a test build took 39 ms for 2,000 teams of 20 and 4 ms the next time, and 0.3 to 0.6 s for 20,000. So teams that a thief makes up slow both down. Meetings and refusals are unchanged. A thief can list a key in any number of teams, so beyond eight teams only those on the rosters are named, and not also those who are merely enrolled there.
+**Cost.** While there is a revocation to show, `status` and the console read each team's roster once, as `enroll` does. On a busy machine, a test build took 39 ms for 2,000 teams of 20 and 4 ms the next time, and 0.3 to 0.6 s for 20,000. So teams that a thief makes up slow both down. Meetings and refusals are unchanged. A thief can list a key in any number of teams, so beyond eight teams only those on the rosters are named, and not also those who are merely enrolled there. The marked test of that is `so_are_those_of_nine`, in `revocations_cross/reach.rs`. The slower `status` has none.
 
 A second check reran the case. With a thief's 30,000 teams that list 32 revoked keys, `status` took 1.5 s instead of 0.25 s, and named her made-up devices as teammates. Once she was revoked, it took 0.5 s and named none.

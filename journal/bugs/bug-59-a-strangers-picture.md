@@ -14,7 +14,7 @@ The decoder of QR codes tries every three marks, and asserts things that a pictu
 A picture is decoded in a process of its own (`picture.rs`), with 20 s and 1 GiB. If that gives no answer, the picture is unreadable like any other. A thread would not do: in the daemon, which reads the console's pictures, it would go on for hours.
 
 ## Test
-`test_images.py`.
+`test_images.py`. Its `test_the_reader_gets_through_that_picture` is marked: the decoder is stopped before it has come to an end.
 
 ## What it cost
 One process for each picture. Each hostile one still takes up to 20 s, and a slow device may need a large photo cropped.

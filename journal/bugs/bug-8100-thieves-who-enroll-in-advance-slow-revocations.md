@@ -8,3 +8,5 @@ Peers do trust those keys, and no thief has many more revocations than an honest
 [The journal](../decisions/around-crowds.md#what-each-gains) has the figures, in the rows for junk that was enrolled long before. The ignored test `table` in `meetings/revocations_cross/around_crowds.rs` prints them.
 
 Thieves who have each revoked more than a few keys no longer take the places of their own region. What is left is 30 thieves with one key each, and 100 with some two dozen each, of which the list keeps too few.
+
+The marked test is `nor_do_thieves_who_have_enrolled_early_and_revoke_their_first_keys`. It allows 2 round trips beside 30 thieves, and one revocation takes 3.05.

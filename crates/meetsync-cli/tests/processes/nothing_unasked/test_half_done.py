@@ -4,8 +4,9 @@ import resource
 import subprocess
 import unittest
 
+from known_issues import known_issue
 from one_secret import ask
-from support import ERROR, GIVE_UP_SECONDS, STALE, Device, ProcessTest
+from support import ERROR, GIVE_UP_SECONDS, STALE, YES, Device, ProcessTest
 
 
 class Moving(ProcessTest):
@@ -68,6 +69,37 @@ class TeamNotAgreed(ProcessTest):
 
     def test_nor_is_a_key_that_inherits_a_place(self) -> None:
         self.assert_nothing_is_signed(self.tablet, ask(self.tablet, self.cora))
+
+
+class StaleMidway(ProcessTest):
+    """A tablet moves to a new key. The command waits for a yes before it signs the roster."""
+
+    def assert_all_or_nothing_is_signed(self, restarts: bool) -> None:
+        root = self.founder().serve()
+        cora = root.sponsor("cora", "--role", "admin", "--scope", "n")
+        tablet = cora.sponsor("tablet", "--scope", "n/b", "--team", "n/b", "--new-team")
+        cora.serve()
+        for device in cora, tablet, cora:
+            device.run("meet", root.address)
+        enroll = cora.asking("enroll", ask(tablet, cora))
+        self.assertTrue(enroll.wait_for("[y/N]"), enroll.said)
+        enroll.answer("y")
+        self.assertTrue(enroll.wait_for("Sign that roster? [y/N]"), enroll.said)
+        if restarts:
+            cora.stop()
+            cora.serve()
+        enroll.said = ""
+        enroll.answer("y")
+        if enroll.wait_for("[y/N]"):  # whether to revoke the old key
+            enroll.answer("n")
+        self.assertIn((enroll.exit(), cora.standing(tablet.key)), [(YES, "trusted"), (STALE, "unknown")], enroll.said)
+
+    def test_control_the_key_and_the_roster_are_signed(self) -> None:
+        self.assert_all_or_nothing_is_signed(restarts=False)
+
+    @known_issue(5054, "(3, 'trusted') not found")
+    def test_a_command_that_refuses_as_stale_has_not_enrolled(self) -> None:
+        self.assert_all_or_nothing_is_signed(restarts=True)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use meetsync::fact::Role;
+use meetsync::fact::{Body, Role};
 use meetsync::platform::{Disk, File, Folder, MemoryDisk, ballast_bytes, with_room_from_ballast};
 use meetsync::{Intake, Settings};
 use meetsync_testkit::roots;
@@ -132,6 +132,29 @@ fn a_snapshot_of_the_file_system_leaves_room_for_new_facts() {
         volume.0.1.lock().free = 0;
     }
     assert_eq!(ballast_bytes(&volume), BALLAST);
+}
+
+/// The new facts take 6 MB of a ballast of 16 MiB.
+fn assert_the_ballast_gives_its_room(has_snapshot: bool) {
+    let volume = Volume::with(128 << 20, false);
+    let phone = volume.phone(8 * BALLAST);
+    *volume.0.1.lock() = Room { free: 0, has_snapshot, is_quota: false, owes_root: false };
+    for number in 0..200 {
+        let fact = roots()[0].sign(Body::Unknown { kind: 200, bytes: vec![number; 30_000] });
+        let intake = phone.add_facts(&[fact]);
+        assert!(intake.is_ok_and(|intake| intake == [Intake::Stored]), "the room has ended after {number}");
+    }
+}
+
+#[test]
+fn control_the_ballast_gives_over_four_megabytes() {
+    assert_the_ballast_gives_its_room(false);
+}
+
+#[test]
+#[should_panic(expected = "the room has ended")] // Known issue: bug 11916.
+fn it_also_does_beside_a_snapshot() {
+    assert_the_ballast_gives_its_room(true);
 }
 
 #[test]

@@ -107,6 +107,12 @@ fn thieves_gain_little_from_enrolling_early_and_revoking_one_key_at_a_time() {
 }
 
 #[test]
+#[should_panic(expected = "1 took")] // Known issue: bug 8100.
+fn nor_do_thieves_who_have_enrolled_early_and_revoke_their_first_keys() {
+    assert_within(Flood { junk: Junk::EnrolledLongBefore, thieves: 30, shared: 0, apart: 1 }, &[(1, 2.0)]);
+}
+
+#[test]
 fn a_crate_of_one_team_is_a_crowd_but_does_not_wait_for_floods_elsewhere() {
     let round_trips = round_trips(200, 1, Flood { junk: Junk::New, thieves: 8, shared: 10, apart: 30 });
     assert!(round_trips <= 4.3, "it took {round_trips}");

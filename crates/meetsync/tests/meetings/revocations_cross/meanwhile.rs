@@ -126,6 +126,27 @@ fn also_if_a_second_burst_comes_just_as_the_first_is_taken_up() {
     }
 }
 
+#[test]
+#[should_panic(expected = "too much changed")] // Known issue: bug 1770.
+fn also_if_a_burst_comes_just_as_the_meeting_ends() {
+    let net = Network::new();
+    let (revocations, enrollments) = lost_subkeys(&net, 12);
+    let burst = revocations.into_iter().interleave(enrollments).collect_vec();
+    for at in 3..12 {
+        let (tablet, depot) = net.pair(&[]);
+        give(&depot, &net.filler(5));
+        let mut flight = 0;
+        let reports = meet_through(&tablet, &depot, |to, bytes| {
+            flight += 1;
+            if flight == at {
+                give(&tablet, &burst);
+            }
+            to.receive(bytes);
+        });
+        assert!(reports.iter().all(|it| it.outcome == Outcome::Complete), "{at}: {reports:?}");
+    }
+}
+
 fn dial_when_due(net: &Network, schedule: &mut Schedule) {
     while let Next::Wait { time } = schedule.next_task() {
         net.clock.advance(time.unwrap());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use meetsync::fact::{Key, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Outcome};
+use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
@@ -134,4 +135,25 @@ fn slots(disk: &FaultyDisk) -> Vec<u8> {
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(&mut bytes, 0).unwrap();
     bytes
+}
+
+/// So many teams list a stolen device. Each has a member whom its roster does not list.
+fn assert_all_teammates_are_yet_to_meet(teams: usize) {
+    let net = Network::new();
+    let (stolen, teams) = (&net.teams[23][4], &net.teams[..teams]);
+    let rosters = teams.iter().map(|team| net.roster(&team[0], 1, std::slice::from_ref(stolen)));
+    let device = net.device(&net.root, &Vec::from_iter(rosters.chain([net.revoke(&net.root, stolen)])));
+    let yet_to_meet = device.reach(Some(stolen.key())).unwrap().remove(0).yet_to_meet;
+    assert!(teams.iter().all(|team| yet_to_meet.contains(&team[3].key())), "a teammate is not named");
+}
+
+#[test]
+fn control_the_members_of_eight_teams_that_list_a_revoked_key_are_yet_to_meet() {
+    assert_all_teammates_are_yet_to_meet(8);
+}
+
+#[test]
+#[should_panic(expected = "a teammate is not named")] // Known issue: bug 5055.
+fn so_are_those_of_nine() {
+    assert_all_teammates_are_yet_to_meet(9);
 }

@@ -1,6 +1,7 @@
 //! Promise 2: no complete meeting leaves a difference.
 
-pub mod busy;
+pub mod beside_a_wiped_depot;
+mod busy;
 mod changing_spans;
 mod large_teams;
 pub mod no_room;
