@@ -37,6 +37,7 @@ def parser():
     for command in record, whole:
         for name, kind, default, meaning in LOAD_OPTIONS:
             command.add_argument(name, type=kind, default=default, help=meaning)
+        command.add_argument("--ballast", action="store_true", help="the devices keep their default ballast, although --fill-gap fills their disk")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="HOST:PORT,...; each uses five ports from PORT")
     record.add_argument("--index", type=int, required=True, help="this machine's place among the hosts, from 0")
     record.add_argument("--bind", help="the address to listen on, if not this machine's own host")
@@ -62,7 +63,7 @@ def main():
     if options.command == "local":
         if options.fill_gap and not options.disk_mb:
             sys.exit("--fill-gap needs --disk-mb, or it would fill this machine's own disk")
-        load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
+        load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS] + ["--ballast"] * options.ballast
         options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb, options.old_program, options.partial)
         options.skew = 0.01
     findings = judge_folder(options.history, options.skew, (contract,) if options.partial else (contract, *GROUPS))

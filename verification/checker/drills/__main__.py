@@ -49,7 +49,7 @@ def main():
         return judge(options.histories)
     threading.excepthook = give_up
     options.cut_at = options.cut_in and time.time() + options.cut_in
-    options.recorder, options.index = Recorder(options.history, options.command), 0
+    options.recorder, options.index, options.keeps_ballast = Recorder(options.history, options.command), 0, True
     DRILLS[options.command](options).run()
 
 

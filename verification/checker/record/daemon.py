@@ -22,11 +22,11 @@ EAVESDROPPER = "127.0.0.2"
 NO_BALLAST = "disk_ballast_bytes = 0\n"
 
 
-def switch_off_ballast(folder: Path, is_old: bool) -> None:
-    """A disk that the recorder fills must be full for the device. An earlier release has no ballast, and refuses the setting."""
+def switch_off_ballast(folder: Path, lacks_the_setting: bool) -> None:
+    """A release before 0.3.0 has no ballast, and refuses the setting."""
     with contextlib.suppress(OSError), open(folder / "config.toml", "r+") as file:
         found = file.read()
-        wanted = found.replace(NO_BALLAST, "") if is_old else found if NO_BALLAST in found else found + NO_BALLAST
+        wanted = found.replace(NO_BALLAST, "") if lacks_the_setting else found if NO_BALLAST in found else found + NO_BALLAST
         if wanted != found:
             file.seek(0)
             file.write(wanted)
@@ -65,7 +65,8 @@ class Daemon(Api):
             lacks_forgotten=is_old and predates_0_3_0(machine.old_program), is_sealed=names_a_mount(folder / "store" / "seal"),
         )
         free = self.free_bytes()
-        switch_off_ballast(folder, is_old)
+        if not (device and machine.keeps_ballast):
+            switch_off_ballast(folder, is_old and predates_0_3_0(machine.old_program))
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
             command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
@@ -107,7 +108,7 @@ class Daemon(Api):
     def read_from_a_copy(self, ids: list[str]) -> None:
         """It died between listing these and showing them, and the next fault may destroy its store."""
         with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch, contextlib.suppress(NoAnswer):
-            copy = shutil.copytree(self.folder, Path(scratch, "d"), ignore=shutil.ignore_patterns("api.sock", "lock"))
+            copy = shutil.copytree(self.folder, Path(scratch, "d"), ignore=shutil.ignore_patterns("api.sock", "lock", "ballast*"))
             reader = Daemon(self.machine, copy)
             for id in ids:
                 with contextlib.suppress(NoAnswer):

@@ -39,7 +39,7 @@ def copy_with_hole(source, target):
 def copy(source, folder, config=None, is_backup=False):
     aside = folder.with_name(folder.name + ".new")
     shutil.rmtree(aside, ignore_errors=True)
-    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"), copy_function=copy_with_hole if is_backup else shutil.copy)  # files that keep their times would show a kit to be a copy
+    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock", "ballast*"), copy_function=copy_with_hole if is_backup else shutil.copy)  # files that keep their times would show a kit to be a copy
     if config:
         (aside / "config.toml").write_text(config)
     for path in [*aside.rglob("*"), aside]:
@@ -79,7 +79,7 @@ def used_bytes(path):
 
 def pick_file(store):
     """Half the time by what they hold, or the facts themselves would seldom be hit. A fifth of the time it is the home."""
-    files = [path for path in store.rglob("*") if path.is_file() and path.stat().st_size]
+    files = [path for path in store.rglob("*") if path.is_file() and path.stat().st_size and not path.name.startswith("ballast")]
     if random.random() < 0.2:
         files = [path for path in files if path.name.startswith("home-") and path.name != "home-made"] or files
     weights = list(map(used_bytes, files)) if random.random() < 0.5 else None

@@ -31,6 +31,8 @@ class Machine:
         self.scratch = self.data / "scratch"
         shutil.rmtree(self.scratch, ignore_errors=True)
         self.scratch.mkdir(parents=True, exist_ok=True)
+        # Beside a ballast, a device does not notice a disk that is full for seconds.
+        self.keeps_ballast = options.ballast or not options.fill_gap
         self.half_time = (options.since + options.until) / 2
         self.load_over = threading.Event()
         names = {part: device_name(self.index, part) for part in PARTS}

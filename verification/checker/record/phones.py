@@ -15,8 +15,8 @@ from .recorder import NoAnswer
 VISITORS_MEETINGS = 6
 
 
-def write_config(folder: Path, keep: list[str]) -> None:
-    config, text = folder / "config.toml", f"{CONFIG}keep = {keep}\n{NO_BALLAST}"
+def write_config(folder: Path, keep: list[str], keeps_ballast: bool = False) -> None:
+    config, text = folder / "config.toml", f"{CONFIG}keep = {keep}\n{'' if keeps_ballast else NO_BALLAST}"
     if not config.exists() or config.read_text() != text:
         config.touch(0o600)
         config.write_text(text)
@@ -28,7 +28,7 @@ class Phone(Device):
     def start(self) -> None:
         # Only the first disk is a fresh key's.
         (self.machine.kit_folder / self.name / "fresh").unlink(missing_ok=True)
-        write_config(self.folder, self.machine.kit["keeps"][self.name])
+        write_config(self.folder, self.machine.kit["keeps"][self.name], self.machine.keeps_ballast)
         super().start()
 
     def is_old(self) -> bool:

@@ -29,7 +29,7 @@ def settle_after_wipes(program, folder, spared):
     """No load and no chance: the thefts are reported, the devices are wiped, and the fleet settles as after any run."""
     port = local.free_ports(MACHINES * len(kit.PARTS))
     hosts = [f"127.0.0.1:{port + index * len(kit.PARTS)}" for index in range(MACHINES)]
-    options = {"program": program, "kit": folder.parent / "kit", "hosts": hosts, "bind": None, "history": folder / "history", "since": 0, "until": math.inf}
+    options = {"program": program, "kit": folder.parent / "kit", "hosts": hosts, "bind": None, "history": folder / "history", "ballast": False, "fill_gap": 0, "since": 0, "until": math.inf}
     machines = [Machine(SimpleNamespace(**options, old_program=None, index=index, data=folder / f"data{index}")) for index in range(MACHINES)]
     devices = [device for machine in machines for device in machine.devices]
     try:

@@ -53,3 +53,10 @@ class StrictLimits(unittest.TestCase):
             roster = {**fact("roster", "T", "admin", {"kind": "roster"}), "size": size}
             judge = OnlyFacts("fleet", story(admin, roster), collections.Counter(), [])
             self.assertEqual(judge.lie_in_full_subtrees(["roster"], {"report": {"unsettled": ["T"]}}, {"admin", "roster"}), is_full)
+
+    def test_a_meeting_is_unfinished_only_if_the_recorder_has_cut_it(self) -> None:
+        cut, over = {"e": "fault", "dev": "b", "kind": "cut"}, {"e": "over", "dev": "b", "kind": "cut"}
+        for faults, blamed, left in ([cut], "link", {"T"}), ([cut], None, set()), ([cut, over], "link", set()), ([], "link", set()):
+            report = {"outcome": "partial", "fault": blamed, "unsettled": ["T"]}
+            events = story(*faults, {"e": "meeting", "dev": "a", "peer": "b", "cut": False, "report": report})
+            self.assertEqual(OnlyFacts("fleet", events, collections.Counter(), []).left_by_a_cut(events[-1]), left)
