@@ -58,8 +58,9 @@ pub enum Staleness {
     /// Every witness to this key was the key itself or one below it, and so could be its thief.
     #[error(
         "it has only the word of {branch:.8}, or of keys below it, that this key is not revoked; finish a meeting with \
-         a confirmed device outside that branch. If none helps: after a wipe, damage or a restore, provision it from \
-         a snapshot; if that is done, or it was only booted or moved, declare it current"
+         a confirmed device outside that branch, which after a wipe, damage or a restore must keep every scope that \
+         this one does. If none helps: after a wipe, damage or a restore, provision it from a snapshot; \
+         if that is done, or it was only booted or moved, declare it current"
     )]
     Unconfirmed {
         /// The key at the top of that branch.

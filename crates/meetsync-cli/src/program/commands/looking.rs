@@ -153,7 +153,8 @@ fn status_text(
     if device.caught_up && !device.confirmed {
         lines.push(
             "Until it is confirmed, it vouches for nothing in that branch, and is no witness for others. Meet a\n\
-             confirmed device outside that branch, or run `meetsync provision` with a snapshot."
+             confirmed device outside that branch which keeps every scope that this one does, or run\n\
+             `meetsync provision` with a snapshot."
                 .into(),
         );
     }

@@ -149,6 +149,18 @@ class OnAWholeDevice(ProcessTest):
         self.meet_a_witness()
         self.assert_answers(YES)
 
+    def test_unconfirmed_after_a_wipe(self):
+        self.start()
+        peer = self.peer("--keep", "south")
+        self.admin.serve().meet(self.root)
+        self.gate.stop()
+        shutil.rmtree(self.gate.dir / "store")
+        self.gate.serve(log="off").ok("meet", self.admin.address)
+        self.gate.ok("meet", peer.address)
+        self.assert_refuses("unconfirmed", "must keep every scope that this one does")
+        self.meet_a_witness()
+        self.assert_answers(YES)
+
     @contextlib.contextmanager
     def full_disk(self):
         self.assertTrue(comes_to_hold(lambda: not self.gate.api("GET", "/v1/status")[1]["maintaining"]))

@@ -135,7 +135,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
 export const HOW_A_GAP_ENDS =
   "Otherwise this ends with the first meeting after one period with room. To end it sooner, give it all that a well-informed device holds, and run meetsync declare-current --handed-in-again.";
 export const HOW_TO_CONFIRM =
-  "Let it meet a confirmed device outside that branch. If none helps: after a wipe, damage or a restore, provision it from a snapshot; if it was only booted or moved, run “meetsync declare-current”.";
+  "Let it meet a confirmed device outside that branch, which after a wipe, damage or a restore must keep every scope that this one does. If none helps: after a wipe, damage or a restore, provision it from a snapshot; if it was only booted or moved, run “meetsync declare-current”.";
 
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));
