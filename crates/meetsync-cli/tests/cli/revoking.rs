@@ -55,6 +55,24 @@ fn guardians_revoke_an_admin_each_on_their_own_device() {
 }
 
 #[test]
+fn a_guardian_is_told_which_guardians_are_revoked_and_needs_no_petition_for_a_revoked_key() {
+    let root = Device::founder();
+    let [asker, helper] = [(); 2].map(|()| root.member());
+    let admin =
+        root.sponsor(&["--guardian", &asker.key(), "--guardian", &helper.key()], &["--role", "admin"]);
+    let hub = root.serve();
+    asker.meet(&hub);
+    assert!(!asker.plain(&["revoke", &admin.key()]).stderr.contains(", which is revoked"));
+    root.ok(&["revoke", &helper.key(), "--yes"]);
+    asker.meet(&hub);
+    assert!(asker.plain(&["revoke", &admin.key()]).stderr.contains(", which is revoked"));
+
+    let signed = root.ok(&["revoke", &admin.key(), "--yes"]);
+    asker.meet(&hub);
+    assert_eq!(asker.ok(&["revoke", &admin.key(), "--yes"])["revocation"], signed["revocation"]);
+}
+
+#[test]
 fn two_roots_revoke_the_third() {
     let [founder, second, third] = [(); 3].map(|()| Device::new());
     let keys = [&second, &third].map(|root| text(&root.ok(&["key"])["key"]));

@@ -6,7 +6,7 @@ use meetsync::ticket::{Cosigned, Petition, Ticket};
 use meetsync::{CallerError, LaterKeys, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
-use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, RevokeRequest};
+use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, FactView, RevokeRequest};
 use meetsync_cli::{Client, ClientError};
 use serde_json::json;
 
@@ -48,6 +48,11 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     let cosignatures =
         cosigned.iter().map(|each| each.cosignature).unique_by(|each| each.signer).collect_vec();
     let Some(cosignatures) = quorum_among(context, &plan, &cosignatures)? else {
+        if !args.for_later
+            && let Some(revocation) = held_revocation(context, key)?
+        {
+            return already_revoked(context, key, &revocation);
+        }
         consequences::show(context, key);
         let signers = cosignatures.iter().map(|each| each.signer);
         let signed = signers.filter(|signer| plan.guardians.keys.contains(signer)).collect_vec();
@@ -260,16 +265,45 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
     Ok(Exit::Yes)
 }
 
+fn held_revocation(context: &Context, key: Key) -> Result<Option<FactView>> {
+    let mut client = context.client()?;
+    let own = client.explain(key, None)?.revocation.filter(|revocation| revocation.key == key);
+    Ok(own.map(|revocation| client.fact(revocation.id)).transpose()?.flatten())
+}
+
+fn already_revoked(context: &Context, key: Key, revocation: &FactView) -> Result<Exit> {
+    let label = context.names().full_label(&key);
+    let text = format!("Already revoked: {label}\nThe revocation is the fact {}", revocation.id);
+    let mut client = context.client()?;
+    let EarlierKeys { to_end, left, is_complete } = earlier_keys(&mut client, key);
+    let earlier = [to_end, left].concat();
+    let value = json!({
+        "revoked": true, "revocation": revocation, "earlier_keys": earlier, "not_revoked": earlier,
+        "later_keys": later_keys(&mut client, key), "has_all_earlier_keys": is_complete,
+    });
+    context.output.result(&value, &text)?;
+    name_keys_left(context, &mut client, key);
+    Ok(Exit::Yes)
+}
+
 fn petition(context: &Context, plan: RevocationPlan, signed: &[Key], carry: &Carry) -> Result<Exit> {
     let needed = usize::from(plan.cosignatures_needed) - signed.len();
     let guardians = plan.guardians.keys.iter().filter(|key| **key != plan.author && !signed.contains(key));
     let (guardians, names) = (guardians.copied().collect_vec(), context.names());
     let petition = Petition { network: context.folder.network()?, plan }.to_text();
+    let mut client = context.client()?;
+    // Nothing about a guardian may hold up the petition.
+    let mut with_standing = |key: &Key| match client.explain(*key, None).map(|found| found.standing) {
+        Ok(standing @ (Standing::Revoked | Standing::CutOff)) => {
+            format!("{}, which is {}", names.full_label(key), describe::standing(standing))
+        }
+        _ => names.full_label(key),
+    };
     context.output.advise(&format!(
         "Not revoked yet: {needed} more of these guardians must agree.\n  {}\n\
          Each runs `meetsync cosign` with the text below. Then run this command again, with --cosignature for \
          each answer.",
-        guardians.iter().map(|key| names.full_label(key)).join("\n  ")
+        guardians.iter().map(&mut with_standing).join("\n  ")
     ));
     let value = json!({ "revoked": false, "needed": needed, "guardians": guardians, "petition": petition });
     context.output.ticket(&value, &petition, carry)?;
