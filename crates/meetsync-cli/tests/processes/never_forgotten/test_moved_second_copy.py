@@ -64,6 +64,20 @@ class MovedSecondCopy(ProcessTest):
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=restore)
 
+    @known_issue(13303, "it is not there")
+    def test_a_backup_from_before_the_setting_was_removed_and_its_folder_deleted(self):
+        root, thief, pointer = self.root_with_a_place()
+        shutil.copytree(root.dir / "store", self.home / "backup")
+        shutil.copy2(pointer, self.home / "pointer")
+        self.keep_it_in(root, "")
+        root.ok("revoke", thief.key, "--yes")
+        shutil.rmtree(self.home / "first")
+        shutil.rmtree(root.dir / "store")
+        self.restore(root)
+        shutil.copy2(self.home / "pointer", pointer)
+        explained = root.run("explain", thief.key)
+        self.assertIn("it was revoked", explained.stdout, explained.stderr)
+
     def test_the_pointer_as_release_0_2_0_leaves_it_is_not_overwritten(self):
         root, thief, pointer = self.root_with_a_place()
         shutil.copytree(self.home / "first", self.home / "earlier")
