@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, mpsc};
 use std::thread;
 
 use itertools::Itertools;
@@ -88,6 +88,29 @@ fn heavy_calls_take_turns_and_clients_that_stall_hold_up_nobody() {
         assert!(threads.count() < 30);
     }
     assert!(unread.into_iter().all(is_ok));
+}
+
+/// The pages are 75 MB in all, so the last clients are refused once the others have left theirs unread for 30 s.
+#[test]
+fn large_pages_of_arrivals_count_as_heavy_and_hold_up_no_usual_page() {
+    let depot = Device::founder();
+    let (root, _daemon) = (depot.as_member(), depot.serve());
+    let tablets = (0..8000).map(|number| root.enroll(&number.to_string(), Role::Device, "north"));
+    depot.client().add_facts(&tablets.map(|one| one.enrollment()).collect_vec()).unwrap();
+
+    let (sender, replies) = mpsc::channel();
+    for _ in 0..140 {
+        let (mut client, sender) = (request(&depot, "GET /v1/arrivals?limit=65536 HTTP/1.1"), sender.clone());
+        thread::spawn(move || {
+            let mut status = [0; 12];
+            let is_sent = client.read_exact(&mut status).is_ok() && &status == b"HTTP/1.1 200";
+            _ = sender.send((is_sent, client));
+        });
+    }
+    drop(sender);
+    let unread = replies.iter().take_while(|(is_sent, _)| *is_sent).collect_vec();
+    assert!((100..140).contains(&unread.len()), "{} pages are held at once", unread.len());
+    assert!(is_ok(request(&depot, "GET /v1/arrivals HTTP/1.1")));
 }
 
 /// The stalled uploads lose their room after 30 s, and are told so. None has been when the revocation is in.

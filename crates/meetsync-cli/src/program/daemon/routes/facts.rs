@@ -1,12 +1,15 @@
 //! Raw facts: in, out, and as they arrive.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use meetsync::Device;
 use meetsync::fact::{FactId, FormatError};
 use meetsync_admin::{DeviceExt, fact_file};
@@ -14,6 +17,7 @@ use meetsync_cli::api::{self, Added, ApiError, Arrivals, ArrivalsQuery, ErrorCod
 use serde::de::{Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
 
 use super::Shared;
+use super::heavy::HeavyCalls;
 use super::plumbing::{LimitedBody, Query, Reply, answer, bad_request, blocking, respond, too_large};
 
 const ARRIVALS_IN_PAGE: usize = 4096;
@@ -132,14 +136,23 @@ pub async fn get(State(node): Shared, id: Result<Path<FactId>, PathRejection>) -
 
 /// The facts that became durable and in force since a cursor. It can wait for the first.
 #[utoipa::path(get, path = "/v1/arrivals", params(ArrivalsQuery), responses((status = OK, body = Arrivals)))]
-pub async fn arrivals(State(node): Shared, Query(query): Query<ArrivalsQuery>) -> Reply {
+pub async fn arrivals(
+    State(node): Shared,
+    Extension(heavy_calls): Extension<Arc<HeavyCalls>>,
+    Query(query): Query<ArrivalsQuery>,
+) -> Reply {
     let limit = query.limit.unwrap_or(ARRIVALS_IN_PAGE).clamp(1, api::MAX_FACTS);
     let deadline = tokio::time::Instant::now() + LONGEST_WAIT.min(Duration::from_millis(query.wait_ms));
     // Before the first read, so that no change can fall between a read and the wait.
     let mut changes = node.changes();
     loop {
+        let small = limit.min(ARRIVALS_IN_PAGE);
         let page =
-            blocking(node.clone(), move |node| read_arrivals(&node.device, query.after, limit)).await?;
+            blocking(node.clone(), move |node| read_arrivals(&node.device, query.after, small)).await?;
+        if page.ids.len() == small && small < limit {
+            let large = answer(node, move |node| read_arrivals(&node.device, query.after, limit));
+            return heavy_calls.read_page(async { large.await.into_response() }).await;
+        }
         if !page.ids.is_empty() || query.wait_ms == 0 {
             return respond(&page);
         }

@@ -54,6 +54,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct HeavyCalls {
     waiting: Semaphore,
     endpoints: HashMap<&'static str, Arc<Semaphore>>,
+    pages: Arc<Semaphore>,
     turns: Arc<Semaphore>,
     unread: Arc<Semaphore>,
     bodies: Arc<Semaphore>,
@@ -77,6 +78,7 @@ impl HeavyCalls {
         Self {
             waiting: Semaphore::new(MAX_WAITING),
             endpoints: HEAVY_READS.into_iter().map(|path| (path, of(TURNS_OF_AN_ENDPOINT))).collect(),
+            pages: of(TURNS_OF_AN_ENDPOINT),
             turns: of(TURNS),
             unread: of(UNREAD_BYTES),
             bodies: of(BODY_BYTES),
@@ -91,9 +93,18 @@ impl HeavyCalls {
         Ok(turn.await)
     }
 
-    async fn read(&self, endpoint: &Arc<Semaphore>, request: Request, next: Next) -> Reply {
+    /// For an endpoint that can wait for news. It must hold no turn meanwhile, so it takes one only for a large page.
+    pub async fn read_page(&self, call: impl Future<Output = Response> + Send + 'static) -> Reply {
+        self.read(&self.pages, call).await
+    }
+
+    async fn read(
+        &self,
+        endpoint: &Arc<Semaphore>,
+        call: impl Future<Output = Response> + Send + 'static,
+    ) -> Reply {
         let turns = self.wait(async { (take(endpoint, 1).await, take(&self.turns, 1).await) }).await?;
-        let (response, _turns) = run_to_its_end(request, next, turns).await?;
+        let (response, _turns) = run_to_its_end(call, turns).await?;
         let Some(size) = size_if_large(response.body()) else { return Ok(response) };
         let room = timeout(PATIENCE, take(&self.unread, size.min(UNREAD_BYTES))).await.map_err(|_| {
             let mib = UNREAD_BYTES >> 20;
@@ -107,7 +118,7 @@ impl HeavyCalls {
 
     async fn upload(&self, size: usize, request: Request, next: Next) -> Reply {
         let room = self.wait(take(&self.bodies, size.min(MAX_BODY_BYTES))).await?;
-        Ok(run_to_its_end(with_whole_body(request).await?, next, room).await?.0)
+        Ok(run_to_its_end(next.run(with_whole_body(request).await?), room).await?.0)
     }
 }
 
@@ -124,7 +135,7 @@ pub async fn limit(
     } else if let Some(endpoint) =
         calls.endpoints.get(path.as_str()).filter(|_| request.method() != Method::POST)
     {
-        calls.read(endpoint, with_whole_body(request).await?, next).await
+        calls.read(endpoint, next.run(with_whole_body(request).await?)).await
     } else {
         Ok(next.run(request).await)
     }
@@ -171,10 +182,9 @@ async fn take(from: &Arc<Semaphore>, permits: usize) -> OwnedSemaphorePermit {
 
 /// A call into the library goes on when its client has gone, so what is `held` for it must stay held too.
 async fn run_to_its_end<T: Send + 'static>(
-    request: Request,
-    next: Next,
+    call: impl Future<Output = Response> + Send + 'static,
     held: T,
 ) -> Result<(Response, T), ApiError> {
-    let ended = tokio::spawn(async move { (next.run(request).await, held) }).await;
+    let ended = tokio::spawn(async move { (call.await, held) }).await;
     ended.map_err(|panic| ErrorCode::Failed.because(format!("{panic}; this is a bug, please report it")))
 }

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
 use meetsync::platform::Folder;
 use meetsync::{Compaction, Device, DiskError, Error, Report};
 use meetsync_admin::{Audit, DeviceExt};
@@ -43,10 +43,12 @@ type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
     let (router, description) = endpoints().split_for_parts();
+    let heavy_calls = Arc::new(heavy::HeavyCalls::new());
     router
+        .route_layer(Extension(heavy_calls.clone()))
         .route_layer(middleware::from_fn_with_state(arguments::of(description), arguments::check))
         .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
-        .route_layer(middleware::from_fn_with_state(Arc::new(heavy::HeavyCalls::new()), heavy::limit))
+        .route_layer(middleware::from_fn_with_state(heavy_calls, heavy::limit))
         .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)
         .method_not_allowed_fallback(no_such_endpoint)
