@@ -63,7 +63,8 @@ impl Device {
         self.check_process()?;
         // Those refusals have asked the operator for revocations, and not for rosters.
         let has_ended_waits = self.0.ledger.end_lasting_waits();
-        if !self.0.ledger.wal.is_alarm() && !has_ended_waits {
+        let doubts_a_key = self.read().is_ok_and(|it| it.unvouched_subtrees().is_ok_and(|it| !it.is_empty()));
+        if !self.0.ledger.wal.is_alarm() && !doubts_a_key && !has_ended_waits {
             self.0.ledger.end_waits_for_rosters();
         }
         self.0.ledger.wal.clear_alarm()?;

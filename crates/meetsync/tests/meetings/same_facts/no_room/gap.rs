@@ -349,6 +349,27 @@ fn nor_does_the_carriers_revocation_but_the_operators_word_does() {
     assert_eq!(refusal(&net, &depot), None);
 }
 
+/// The disk takes no write, so a restart leaves only the name of the revoked key.
+#[test]
+fn but_not_the_word_that_ends_a_refusal_for_a_revocation() {
+    let net = Network::new();
+    let [mut depot, carrier, witness] = cast(&net);
+    let lost = &net.teams[3][4];
+    miss(&net, &depot, &carrier, &harmless(&net));
+    depot.disk.fail_writes_after(0, std::io::ErrorKind::Other);
+    depot.add_facts(&[net.revoke(&net.teams[3][0], lost)]).unwrap_err();
+    depot.disk.let_writes_succeed();
+    depot.restart();
+    depot.meet(&witness);
+    assert!(matches!(depot.is_trusted(&lost.key()), Err(Error::Stale(Staleness::RevocationDeclined { .. }))));
+    let refusals = [(); 2].map(|()| {
+        depot.declare_handed_in_again().unwrap();
+        depot.meet(&witness);
+        refusal(&net, &depot)
+    });
+    assert_eq!(refusals, [held_back_by(&carrier), None]);
+}
+
 #[test]
 fn a_strangers_import_opens_none() {
     let net = Network::new();
