@@ -10,4 +10,6 @@ In 2 of 500 new seeds of the simulator, a device refused a question about a key 
 
 **Fix.** The judge allows that refusal only after harm to that file, or a start on a disk that fails. The named key's subtree must have been raised, have declined a fact, or have used three quarters of its least allowance at some time. The device remembers that even once those facts are lost, as seed 277 of `--at-home` showed.
 
+**Narrowed since** (`checks/lost_list.rs`). Any failure of the disk before any start used to set that excuse, for good. It now takes harm to the list, a failed read at the start, or a failed write of the device's only disk that maintenance has not had time to repeat. It ends once maintenance has seen the device confirmed and with room for one period, or when its only disk is wiped. `a_lost_list_of_awaited_facts_excuses_refusals_for_one_period_with_room` shows the end.
+
 **Test.** `a_wait_after_a_damaged_list_has_a_cause` runs both seeds. The first no longer reaches the case, since the meetings' bytes have changed. The second fails with the old judge.

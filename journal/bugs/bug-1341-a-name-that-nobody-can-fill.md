@@ -9,6 +9,8 @@ Status: open (stop). A device with a full disk or a damaged store may keep only 
 A device with a full disk or a damaged store gets more revocations than its home has room for, and keeps the names of the rest. Every other holder is then wiped, refused or gone.
 The device refuses about those keys and their teams for good, and is no witness for them. A peer with no other witness cannot deny an unknown key.
 
+The same follows if the writes of a device's only disk fail as it is given revocations, and it restarts before they work again or before it has repeated them. Those revocations were not acknowledged.
+
 Meeting any holder ends it, and so does revoking the key anew or a key above it (`doubted/cures.rs`). The refusal names these cures.
 
 ## How much it takes

@@ -18,6 +18,11 @@ pub struct GapWatch {
     /// The second folder's names of rosters have been harmed.
     pub has_lost_names: bool,
     faults_seen: u64,
+    was_harmed: bool,
+    /// It may have lost or declined rosters that it cannot name. Other damage than to the log and to its lists does that
+    /// only to the facts that come meanwhile.
+    pub may_lack_unnamed: bool,
+    has_harmed_log: bool,
 }
 
 impl GapWatch {
@@ -35,15 +40,28 @@ impl GapWatch {
     /// Such a store cannot stand in for lost names.
     pub fn note_unconfirmed(&mut self, now: Duration) {
         if std::mem::take(&mut self.has_lost_names) {
-            self.trouble_at = Some(now);
+            (self.trouble_at, self.may_lack_unnamed) = (Some(now), true);
         }
     }
 
+    pub(super) fn note_harm_to(&mut self, file: &str) {
+        self.has_harmed_log |= file.starts_with("facts-");
+        self.may_lack_unnamed |= ["awaited", "gap", "every file"].iter().any(|it| file.starts_with(it));
+    }
+
+    /// The second folder may not name all the rosters that the log has lost.
+    pub fn doubt_names(&mut self) {
+        self.may_lack_unnamed |= self.has_harmed_log;
+    }
+
     /// `faults` is a count that grows with each, or `None` while one lasts.
-    pub fn note_faults(&mut self, faults: Option<u64>, now: Duration) {
-        if faults != Some(self.faults_seen) {
-            (self.trouble_at, self.faults_seen) = (Some(now), faults.unwrap_or(self.faults_seen));
+    pub fn note_faults(&mut self, faults: Option<u64>, is_harmed: bool, now: Duration) {
+        let has_failed = faults != Some(self.faults_seen);
+        if has_failed || is_harmed != self.was_harmed {
+            self.trouble_at = Some(now);
         }
+        (self.faults_seen, self.was_harmed) = (faults.unwrap_or(self.faults_seen), is_harmed);
+        self.may_lack_unnamed |= has_failed;
     }
 }
 
@@ -54,7 +72,7 @@ impl Observer {
             self.model.valid.values().chain(self.owed.values()).filter(|it| it.as_roster().is_some());
         self.maybe_awaited.extend(rosters.map(|fact| (fact.id(), fact.clone())));
         if may_lack_names {
-            self.gap.trouble_at = Some(self.time.now());
+            (self.gap.trouble_at, self.gap.may_lack_unnamed) = (Some(self.time.now()), true);
         }
     }
 
@@ -75,7 +93,8 @@ impl Observer {
     /// It has refused, since it has missed facts of `peer`, or facts that it cannot name.
     pub(super) fn check_gap(&self, question: &Question, peer: Option<Key>) -> Checked {
         ensure!(Room, question.team().is_some(), "{question:?} is about no team, and waits for missed facts");
-        let has_cause = self.gap.trouble_at.is_some() && peer.is_none_or(|it| self.gap.met.contains(&it));
+        let has_cause = self.gap.trouble_at.is_some()
+            && peer.map_or(self.gap.may_lack_unnamed, |it| self.gap.met.contains(&it));
         ensure!(Room, has_cause, "{question:?} waits for {peer:?}, and its disk has cost it nothing");
         let has_brought_all = self.contacts.iter().any(|contact| {
             Some(contact.peer) == peer

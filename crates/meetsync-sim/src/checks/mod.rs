@@ -8,6 +8,7 @@ mod crowding;
 mod gap;
 mod heads;
 mod lapses;
+mod lost_list;
 mod news;
 mod observer;
 mod second_copy;

@@ -14,9 +14,26 @@ pub struct Warnings {
     revoked: Vec<(Key, [u8; 8])>,
     /// The chain of a sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
     digested: Vec<(Subtree, bool)>,
-    /// A peer, and the first bytes of a sponsor's key with that tier, for each short digest that it has not taken back.
-    short_digests: Vec<(Key, ([u8; 8], bool))>,
+    /// Those that the device has not heard taken back.
+    short_digests: Vec<ShortDigest>,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
+}
+
+#[derive(Clone)]
+struct ShortDigest {
+    peer: Key,
+    /// The first bytes of a sponsor's key, and whether its subkeys are meant.
+    children: ([u8; 8], bool),
+    taken_back: TakenBack,
+}
+
+/// A link can break while the message that takes a digest back is on its way.
+#[derive(Clone, Copy, PartialEq)]
+enum TakenBack {
+    Not,
+    InThisFlight,
+    /// Once the device has received so many bytes.
+    After(u64),
 }
 
 impl Observer {
@@ -54,15 +71,27 @@ impl Warnings {
             }
             Message::OwnRevocations(digests) => {
                 for digest in &digests.0 {
-                    match digest.fingerprint {
-                        Some(_) => self.short_digests.push((peer, digest.children)),
-                        None => self.short_digests.retain(|it| *it != (peer, digest.children)),
+                    let children = digest.children;
+                    if digest.fingerprint.is_some() {
+                        self.short_digests.push(ShortDigest { peer, children, taken_back: TakenBack::Not });
+                    } else {
+                        let open = self.short_digests.iter_mut().filter(|it| it.taken_back == TakenBack::Not);
+                        open.filter(|it| it.children == children)
+                            .for_each(|it| it.taken_back = TakenBack::InThisFlight);
                     }
                 }
             }
             Message::Lacks(rosters) => self.lacked.extend(rosters.0.iter().cloned()),
             _ => {}
         }
+    }
+
+    /// The device has `received` so many bytes, and what the peer has said so far takes `on_its_way` more.
+    pub fn follow_link(&mut self, received: u64, on_its_way: usize) {
+        for digest in self.short_digests.iter_mut().filter(|it| it.taken_back == TakenBack::InThisFlight) {
+            digest.taken_back = TakenBack::After(received + on_its_way as u64);
+        }
+        self.short_digests.retain(|it| !matches!(it.taken_back, TakenBack::After(due) if due <= received));
     }
 
     /// Whether a peer has said that it lacks anything.
@@ -80,11 +109,12 @@ impl Warnings {
         held.live_grants(asked).any(|grant| {
             let (chain, is_subkey) = (grant.chain_to(asked), key == asked && grant.role == Role::Subkey);
             let is_digested = |above: &[Key]| {
-                let is_of_sponsor = |(peer, (name, are_subkeys)): &(Key, ([u8; 8], bool))| {
-                    above.contains(peer)
-                        && above.last().is_some_and(|sponsor| sponsor.0.starts_with(name))
-                        && *are_subkeys == is_subkey
-                };
+                let is_of_sponsor =
+                    |ShortDigest { peer, children: (name, are_subkeys), .. }: &ShortDigest| {
+                        above.contains(peer)
+                            && above.last().is_some_and(|sponsor| sponsor.0.starts_with(name))
+                            && *are_subkeys == is_subkey
+                    };
                 !is_whole
                     && (self.digested.iter().any(|it| it.0[..] == *above && it.1 == is_subkey)
                         || self.short_digests.iter().any(is_of_sponsor))

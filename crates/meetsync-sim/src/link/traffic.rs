@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::wire::{
-    FinalRevocations, GroupError, Message, NewsMessage, Omission, RevokedIn, UnattachedMessage,
+    FinalRevocations, GroupError, HeldMessage, Message, NewsMessage, Omission, RevokedIn, UnattachedMessage,
 };
 use meetsync::meeting::{Hearsay, Past};
 use meetsync::store::Subtree;
@@ -132,6 +132,9 @@ impl Link {
             for (subtree, keys) in &named.0 {
                 told.extend(keys.0.iter().map(|key| (subtree.to_vec(), Some(*key))));
             }
+        }
+        if let Message::Held(HeldMessage::Names { names, is_whole, .. }) = message {
+            nodes[end.node].observer.note_heads_named(&held[0], &names.0, *is_whole);
         }
         end.traffic.is_refused |= matches!(message, Message::Refuse { .. });
         if matches!(message, Message::Refuse { revocation, listening: true } if revocation.is_empty()) {

@@ -127,6 +127,8 @@ impl Node {
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
             self.harmed_wals[1] |= is_wal(&place);
+            self.observer.lost_list.note_harm_to(&place);
+            self.observer.gap.may_lack_unnamed |= place.starts_with("awaited") || place.starts_with("gap");
             self.observer.gap.has_lost_names |= place.starts_with("acknowledged");
             self.note_losses_in_wal(&images, Some(corruption));
             self.observer.doubt_second_copy();
@@ -142,6 +144,8 @@ impl Node {
         if self.second_disk.is_some() {
             let may_lack_names = self.has_damaged_copy || self.settings.caps != meetsync::Caps::default();
             self.observer.may_await_forgotten(may_lack_names);
+        } else {
+            self.observer.lost_list.wiped();
         }
         self.observer.replace_store(None);
         self.record.wiped();

@@ -70,10 +70,15 @@ impl Node {
         }
         let is_harmed = self.is_corrupted || self.has_had_bad_sector || self.observer.was_corrupted;
         let faults = counts.filter(|_| self.halted().is_none());
-        self.observer.gap.note_faults(faults.map(|count| count + u64::from(is_harmed)), self.env.time.now());
+        self.observer.gap.note_faults(faults, is_harmed, self.env.time.now());
+        if self.second_disk.is_none() || self.harms > 1 || self.settings.caps != Caps::default() {
+            self.observer.gap.doubt_names();
+        }
         if self.device.as_ref().is_some_and(|device| !device.ledger().store().needs_no_confirming()) {
             self.observer.gap.note_unconfirmed(self.env.time.now());
         }
+        let may_fail_to_save = self.second_disk.is_none() || self.halted().is_some();
+        self.observer.lost_list.note_disk(self.disk.errors(), may_fail_to_save, self.env.time.now());
         let failures = self.disks().map(FaultyDisk::failures).sum();
         let has_failed_write = self.disks().any(|disk| disk.errors() > 0);
         self.record.disks_are(DiskState {

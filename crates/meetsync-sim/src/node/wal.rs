@@ -82,14 +82,21 @@ impl Node {
 
     pub(super) fn may_doubt(&mut self, keys: &[Key]) {
         self.observer.maybe_doubted.extend(keys);
-        if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_wal() {
+        if self.device.is_some() && self.observer.is_unreadable {
+            self.note_given_during_damage(keys);
+        }
+        let of_stored = if !keys.is_empty() && self.has_small_wal() { self.names_of_stored() } else { 0 };
+        self.observer.may_have_alarm |= self.may_lack_room_for_names(of_stored);
+    }
+
+    /// The revocations of `keys` came while its store could take none.
+    pub(super) fn note_given_during_damage(&mut self, keys: &[Key]) {
+        if !keys.is_empty() && self.has_small_wal() {
             self.record.may_have_left_unstored(keys);
             if self.may_lack_room_for_names(0) {
                 self.record.may_have_dropped_names();
             }
         }
-        let of_stored = if !keys.is_empty() && self.has_small_wal() { self.names_of_stored() } else { 0 };
-        self.observer.may_have_alarm |= self.may_lack_room_for_names(of_stored);
     }
 
     /// How many names in its write-ahead log stand in for revocations that a damaged second copy could not take.
@@ -140,6 +147,24 @@ impl Node {
             self.most_beyond_share =
                 self.most_beyond_share.min(earlier) + least.map_or(0, |least| too_much.div_ceil(least));
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
+        }
+    }
+
+    /// The last call has brought the revocations of `keys`.
+    pub(super) fn note_failed_writes(&mut self, keys: &[Key]) {
+        let failed = self.disk.failures() - self.disk.failed_reads();
+        if std::mem::replace(&mut self.failed_writes_seen, failed) < failed {
+            self.unwritten.extend(keys);
+        }
+    }
+
+    /// It is about to start, and has lost the revocations that were only in its memory.
+    pub(super) fn note_never_written(&mut self) {
+        let keys = &std::mem::take(&mut self.unwritten) - &self.observer.model.revoked;
+        if !keys.is_empty() {
+            let records = wal_records(&self.images());
+            let written = records.iter().filter_map(|record| record.revocation()?.revoked_key()).collect();
+            self.never_written.extend(&keys - &written);
         }
     }
 
@@ -260,7 +285,7 @@ impl Node {
         Ok(())
     }
 
-    /// What only an operator can do: hand in again the revocations that found no room and that no member holds
+    /// What only an operator can do: hand in again the revocations that could not be written and that no member holds
     /// (limit A), and end an alarm (limit C). Says whether either may have been needed.
     pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked<bool> {
         let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
@@ -272,8 +297,8 @@ impl Node {
                     && matches!(answer, Some(Err(Error::Stale(Staleness::RevocationDeclined { key: named }))) if named == *key)
             };
             keys.retain(|key| {
-                !held_by_members.contains(key)
-                    && (self.has_small_wal() || self.beyond_share.contains(key) || has_only_name(key))
+                let is_unwritten = self.beyond_share.contains(key) || self.never_written.contains(key);
+                !held_by_members.contains(key) && (self.has_small_wal() || is_unwritten || has_only_name(key))
             });
         }
         let too_many = self.too_many_to_name();
@@ -307,11 +332,10 @@ impl Node {
             Err(Error::Stale(Staleness::FactsMissed { .. })) => Some(false),
             _ => None,
         }));
-        // With little room for names, the judge suspects an alarm again after each declaration. So the device is asked.
+        // The declaration would make it forget the names of unstored revocations too.
         let is_declined =
             |key| matches!(device.is_trusted(key), Err(Error::Stale(Staleness::RevocationDeclined { .. })));
-        let lacks_revocations =
-            || self.observer.may_have_alarm && self.observer.maybe_doubted.iter().any(is_declined);
+        let lacks_revocations = || self.observer.maybe_doubted.iter().any(is_declined);
         let are_all_lost = !waits.is_empty() && !waits.contains(&false);
         if are_all_lost && !lacks_revocations() && self.too_many_to_name().is_empty() {
             self.event("lost rosters given up", "");
@@ -326,7 +350,8 @@ impl Node {
     /// operator for that wait, and for no other.
     pub fn too_many_to_name(&self) -> BTreeSet<Key> {
         let why = self.device.as_ref().and_then(|device| device.status().ok()?.partly_stale);
-        let Some(Staleness::FactAwaited { signer, .. }) = why else { return BTreeSet::new() };
+        // A refusal that names a team is for a lost roster.
+        let Some(Staleness::FactAwaited { signer, team: None, .. }) = why else { return BTreeSet::new() };
         let keys = self.env.registry.revoked_keys_of(signer);
         let are_too_many =
             keys.len() > self.settings.caps.named_keys && self.observer.may_await_too_many_below(signer);

@@ -22,3 +22,20 @@ fn a_roster_that_a_full_disk_has_missed_is_waited_for_and_then_answered_from() -
     assert!(nodes[1].ask(&question)?);
     Ok(())
 }
+
+/// Bug 12557.
+#[test]
+fn a_lost_list_of_awaited_facts_excuses_refusals_for_one_period_with_room() -> Checked {
+    let mut script = Script::new(0);
+    let mut node = script.node("root-0")?;
+    node.stop(DiskFault::Kill);
+    node.observer.note_harm_to("awaited");
+    node.start(Device::open)?;
+    let period = node.settings.stale_after;
+    for (time, may_wait) in [(period, true), (period, true), (period / 2, true), (period / 2, false)] {
+        script.env.time.advance(time);
+        node.maintain(10)?;
+        assert_eq!(node.observer.lost_list.may_wait(), may_wait);
+    }
+    Ok(())
+}

@@ -222,3 +222,25 @@ fn a_link_that_falls_silent_after_names_is_given_up_in_the_time_that_they_have_e
     assert!(lengths[0] + Duration::from_secs(5) < lengths[lengths.len() - 1], "{lengths:?}");
     Ok(())
 }
+
+/// The dialer packs its first reply, and holds that back while its worker commits what came behind the announcement.
+#[test]
+#[should_panic(expected = "which is not accepted")] // Known issue: bug 10402.
+fn a_message_that_was_packed_before_a_revocation_is_not_sent_after_it() {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-1").unwrap(), script.node("root-0").unwrap()];
+        let revoked = |sponsor: &str, count| {
+            let keys = (0..count).map(|n| format!("{sponsor}-{n}"));
+            let keys = keys.map(|key| script.enroll(GENESIS.member(sponsor), &key, Role::Device));
+            Vec::from_iter(keys.flat_map(|key| script.revocation(sponsor, &key)))
+        };
+        nodes[0].add(&revoked("admin-a", 8)).unwrap();
+        nodes[1].add(&script.revocation("root-0", GENESIS.member("admin-a"))).unwrap();
+        for sponsor in ["admin-b", "admin-c", "north", "south", "root-0"] {
+            nodes[1].add(&revoked(sponsor, 2)).unwrap();
+        }
+        nodes.swap(0, seed as usize % 2);
+        script.meet(&mut nodes, |_| Ok(())).unwrap();
+    }
+}
