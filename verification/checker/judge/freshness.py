@@ -173,8 +173,10 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
     """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met.
-    A digest does not tell it from its siblings, so it is enough that the two may differ in the revocations of those."""
-    catalog, asked, named = history.catalog, call.args.get("key"), call.staleness.get("subtree")
+    A digest does not tell it from its siblings, so it is enough that the two may differ in the revocations of those.
+    A device that is to sign asks about its own key."""
+    catalog, named = history.catalog, call.staleness.get("subtree")
+    asked = history.keys[call.run.device] if call.op in ("enrollments", "rosters") else call.args.get("key")
     if not (asked and named and named in {asked}.union(*catalog.lineages(asked))):
         return False
     above = set().union(*catalog.lineages(named)) - {named}

@@ -59,6 +59,28 @@ class DiesUnlisted(Limits):
         self.follow("d")
 
 
+class Signs(Limits):
+    DEVICES = "abt"
+
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """t has agreed with b. Then it meets its sponsor a, which holds the revocation of t's sibling C."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST)
+            self.link(device)
+        self.call("t", "meetings", {**COMPLETE, "witnessed": True}, address="b")
+        self.time += 1
+        self.hand_in("a", *self.said("a holds", ["rc"]))
+        self.call("t", "meetings", self.said("the meeting", CUT), address=self.said("the peer", "a"))
+        self.time += 1
+        op, args = self.said("the request", ("rosters", {"team": "t", "members": []}))
+        self.ask("t", op, stale("not_agreed", subtree=self.said("it names", "T")), None, **args)
+        for device in self.DEVICES:
+            self.follow(device)
+
+
 class Refusals(unittest.TestCase):
     def is_explained(self, lies, story=CalledRevoked):
         found = judge([story(lies).events], 0.001, [freshness, contract]).violations
@@ -100,3 +122,12 @@ class Refusals(unittest.TestCase):
             {"its reply": error("failed"), "it lists nothing new": True},
         ):
             self.assertFalse(self.is_explained(lies, DiesUnlisted), lies)
+
+    def test_signing_may_be_refused_for_the_signers_own_key_and_for_no_other(self):
+        def is_explained(lies):
+            return freshness.AVAILABLE not in judge([Signs(lies).events], 0.001, [freshness]).violations
+
+        for lies in {}, {"the request": ("enrollments", {"consent": {"key": "S"}})}:
+            self.assertTrue(is_explained(lies), lies)
+        for lies in {"it names": "C"}, {"a holds": []}, {"the meeting": COMPLETE}, {"the peer": "b"}, {"the request": ("roster", {"team": "t"})}:
+            self.assertFalse(is_explained(lies), lies)
