@@ -12,4 +12,4 @@ A listed tablet signed 40,000 subkeys. After twelve finished meetings with whole
 
 The marked test is `a_partial_gate_still_denies_the_keys_that_are_not_listed`.
 
-**It can fail the suite by chance.** In one of 133 repeats of the real run, a roster listed a subkey of a thief whose subtree was full, and a phone refused a denial for that team. The judge has no allowance for this bug.
+**The real run meets it now and then.** In one of 133 repeats, a roster listed a key of a thief whose subtree was full, and a phone refused a denial for that team. The judge fails such a run, and names this bug (`verification/checker/contract/full_members.py`). It does so only if a partial device refuses in place of a no, and names a listed member at or below an admin who has signed enough to fill her allowance. The suite's short run lets that finding pass, as it does those of other open bugs.

@@ -11,6 +11,7 @@ from ..judge.lost_rosters import witness_lacks_roster
 from ..judge.reasons import QUESTIONS, may_be_revoked
 from ..judge.rules import Trust, within
 from .awaited import may_await
+from .full_members import BESIDE_A_FULL_MEMBER, is_denial_beside_full_member
 from .lines import ANSWERS, HONEST, LOCAL
 from .old_peers import AFTER_AN_OLD_PEER, is_about_other_scope, is_of_0_2_0
 
@@ -147,7 +148,9 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
                 is_new = reason == "not_agreed" and not is_answer_due(history, call, after, staleness.get("subtree"), despite_new_members=False)
                 far = [history.far_ends(meeting)[0] for meeting in meetings_that_make_due(history, call, after, staleness.get("subtree"))]
                 is_known = reason == "not_agreed" and is_about_other_scope(history, call) and all(map(is_of_0_2_0, far))
-                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{AFTER_A_NEW_MEMBER * is_new}{AFTER_AN_OLD_PEER * is_known}")
+                known_bugs = AFTER_A_NEW_MEMBER * is_new + AFTER_AN_OLD_PEER * is_known
+                known_bugs += BESIDE_A_FULL_MEMBER * is_denial_beside_full_member(history, call, before, after)
+                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{known_bugs}")
         case _:
             is_true = False
     findings.require(is_true, HONEST, call, f"refused as {staleness}")

@@ -1,12 +1,13 @@
 """The contract's judge catches what only a partial device can get wrong."""
 import unittest
 
-from ..contract.lines import AS_WHOLE, HONEST, SAME
+from ..contract.full_members import BESIDE_A_FULL_MEMBER
+from ..contract.lines import AS_WHOLE, CONVERGES, HONEST, LOCAL, SAME
 from ..judge import ending
 from ..judge.findings import Findings
 from ..judge.history import History
-from .story import FIRST, KIT, Script, in_force, roster, stale, view
-from .test_contract import violations
+from .story import FIRST, KIT, Script, enrollment, in_force, revocation, roster, stale, view
+from .test_contract import complaints, violations
 
 
 class Phone(Script):
@@ -71,6 +72,32 @@ class Stranded(Script):
         self.start("b", *FIRST, "r1", *self.said("b also holds", ["r2"]))
 
 
+class FullMember(Script):
+    """The roster of `t` lists C, G and H. The admins of G and H have teams of their own, and only F has signed a flood."""
+
+    KIT = [
+        *KIT, enrollment("ef", "A", "ea", "F", "admin", "n/f"), enrollment("eg", "F", "ef", "G", "device", "n/f"),
+        enrollment("ei", "F", "ef", "I", "device", "n/f"), enrollment("ee", "A", "ea", "E", "admin", "n/e"),
+        enrollment("eh", "E", "ee", "H", "device", "n/e"), roster("r1", 1, "C", "G", "H"), revocation("rf", "A", "F"),
+        {**view("flood", "F", "ef", kind="roster", team="n/f", version=1, members=[]), "bytes": "#flood:2000"},
+    ]
+    DEVICES = "ab"
+
+    def chapters(self):
+        return (self.asking,)
+
+    def asking(self):
+        self.events[0]["keeps"] = {"b": self.said("it keeps", ["t", "n"])}
+        for device in "ab":
+            self.start(device, *FIRST, "ef", "eg", "ei", "ee", "eh", "r1", *self.said("both also hold", []))
+            self.link(device)
+        self.call("b", "meetings", {"outcome": "partial", "unsettled": ["F"]}, address="a")
+        refusal = stale(self.said("the reason", "not_agreed"), subtree=self.said("it names", "G"))
+        self.call("b", self.said("the question", "allowed"), refusal, **self.said("about", {"key": "B", "team": "t"}))
+        for device in "ab":
+            self.follow(device)
+
+
 def complaints_at_the_end(lies):
     history, findings = History([Stranded(lies).events], skew=0.001), Findings()
     part, whole = (history.runs_of[device][-1].most_trust() for device in "ba")
@@ -100,3 +127,18 @@ class Partial(unittest.TestCase):
         for lies in {"it keeps": ["t"]}, {"a holds": []}, {"b also holds": []}, {"a holds": ["other"], "b also holds": ["other"]}:
             with self.subTest(lies=lies):
                 self.assertRegex(complaints_at_the_end(lies), "has not passed on .*'r1'")
+
+    def test_a_refused_denial_beside_a_full_member_fails_the_run_and_is_named_as_the_known_bug(self):
+        self.assertEqual([(promise, BESIDE_A_FULL_MEMBER in each) for promise, each in complaints(FullMember, {}) if promise != CONVERGES], [(LOCAL, True)])
+
+    def test_no_other_refusal_is_named_so(self):
+        for lies in (
+            {"it keeps": []},
+            {"both also hold": ["rf"]},
+            {"the reason": "no_room"},
+            *({"it names": key} for key in ("C", "H", "I", "F", None)),
+            {"about": {"key": "C", "team": "t"}},
+            {"the question": "roster", "about": {"team": "t"}},
+        ):
+            found = [each for promise, each in complaints(FullMember, lies) if promise == LOCAL]
+            self.assertEqual([BESIDE_A_FULL_MEMBER in each for each in found], [False], lies)

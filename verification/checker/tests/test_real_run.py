@@ -6,6 +6,7 @@ import unittest
 from pathlib import Path
 
 from .. import contract
+from ..contract.full_members import BESIDE_A_FULL_MEMBER
 from ..contract.keeping import LOST_ONLY_ITS_STORE
 from ..contract.refusals import AFTER_A_NEW_MEMBER
 from ..judge import GROUPS, judge_folder
@@ -19,10 +20,10 @@ EVIDENCE = ("answers judged", "sides of complete meetings judged", "restarts tha
 
 class RealRun(unittest.TestCase):
     def assert_only_known_issues(self, findings, folder):
-        """Random faults reach bugs 1770, 2603 and 2604 in some runs. The judge fails those, and marked tests show each every time."""
+        """Random faults reach bugs 1770, 2603, 2604 and 4201 in some runs. The judge fails those, and marked tests show each every time."""
         report = f"\n{findings}\nThe run is kept in {folder}"
         complaints = [complaint for each in findings.violations.values() for complaint in each]
-        known = contract.LEFT_OUT, LOST_ONLY_ITS_STORE, AFTER_A_NEW_MEMBER
+        known = contract.LEFT_OUT, LOST_ONLY_ITS_STORE, AFTER_A_NEW_MEMBER, BESIDE_A_FULL_MEMBER
         self.assertFalse([each for each in complaints if not any(words in each for words in known)], report)
 
     def test_the_promises_hold(self):
