@@ -1,12 +1,23 @@
-# Bug 12913: the judge missed a revocation after a compaction
+# Bug 12913: a compaction drops a notice, and lists no revocation in its place
 
-Status: open (loss). **A suspected loss in `compact`.** In 1 of 100 short runs of the history checker, a device listed no fact that revokes a certain key after a compaction, although it had listed one before. The device probably held the revocation in a record that it does not list, but that is not proved. The suite can fail by chance for it.
+Status: fixed.
 
-**Found by** repeating `test_the_promises_hold` on `0b82be14`, at a load of about 25. The complaints were "has lost 1 facts" and "has forgotten that 1 keys are revoked".
+**Found by** repeating `test_the_promises_hold` on `0b82be14`. One run in 100 failed with "has lost 1 facts" and "has forgotten that 1 keys are revoked". It was filed as a suspected loss. **No revocation was lost:** the key stayed revoked, but no fact that the device listed showed it.
 
-**What the record shows.** An admin had revoked a key whose enrollment the device never held, and was then revoked herself. The device listed only her notice of that revocation. The judge's own model says that it may also have held the bare revocation quietly, but only in the run before the one that compacted. The compaction dropped the notice, and listed nothing in its place. That is right if the quiet record was there, since the key then stays revoked.
-Nobody asked the device about that key afterwards. At the run's end, after a wipe and more meetings, its folder called the key revoked and still listed neither fact.
+**How it shows.** A full subtree declines a key's enrollment, so the device stores that key's revocation as a quiet one, which it does not list. The operator then hands in a notice of the revocation, and the notice's signer is revoked. A compaction drops the notice. It leaves the bare revocation only if the key has no other, and the quiet record counted as one. Had the notice come first, the revocation would have been listed.
 
-**Cause.** Not traced. The likeliest is that the judge forgets a quiet record at a restart. `judge/quiet.py` and the compaction have both just changed, so either may have bred it.
+**The evidence.** The record of the first run is gone, so the scene was staged on real daemons of `cc75889c`, 408 times:
 
-**Test.** None that shows it at will.
+- 68 orders of the notice and its signer's revocation, with or without a meeting that brings the revocation from a full subtree, the bare revocation from the operator, and a late enrollment of the signer, for which the notice waits;
+- a whole device, one that keeps the signer's scope, and one that keeps another;
+- then either a kill, a compaction, a kill and a second compaction, or a compaction, a kill, a wipe and a second compaction. Last, a root enrolls the key again.
+
+The device called the key revoked after every step, in all 408. In 40 it listed nothing that revokes the key after the compaction. In each of those the quiet record had come first and the operator had handed in no bare revocation. That matches all that is known of the first run, whose device also called the key revoked in the end.
+
+**A wrong guess.** The judge does not forget a quiet record at a restart. It stops allowing for one once a listed fact revokes the key, and then demands that one always does. That demand is reasonable, so the judge is unchanged.
+
+**Fix.** A compaction that drops a notice lists the key's quiet revocation, as [the operator's bare revocation does](bug-870-a-quiet-revocation-stays-quiet.md). With it, none of the 408 scenes lists nothing. No recent fix bred the bug.
+
+**Cost.** One more read for each dropped notice of a key that is revoked already. A thief gains nothing, since a notice without a quiet record leaves a listed revocation too.
+
+**Test.** `a_compaction_that_drops_a_notice_lists_a_revocation_in_its_place`.

@@ -38,7 +38,7 @@ pub struct NewLog<'a> {
     packed: Packed,
     /// Set if this job records its progress.
     owner: Option<Owner>,
-    /// The revocations that the old log had only inside notices.
+    /// The revocations that the old log had only inside notices, or as quiet ones.
     unwrapped: u64,
     /// The first bytes of the keys whose enrollments have been left out.
     pub dropped_keys: Vec<[u8; 8]>,
@@ -177,10 +177,18 @@ impl<'a> NewLog<'a> {
         for fate in &stretch.fates {
             match fate {
                 Fate::Stays(record) => self.append(old, record.clone())?,
-                Fate::LeavesRevocation { key, revocation, was_held } if !self.view.is_revoked(key)? => {
-                    self.unwrapped += u64::from(!was_held);
-                    self.append(old, revocation.clone())?;
-                }
+                Fate::LeavesRevocation { key, revocation, was_held } => match self.view.revoking(key)? {
+                    None => {
+                        self.unwrapped += u64::from(!was_held);
+                        self.append(old, revocation.clone())?;
+                    }
+                    // The notice was listed, so a record that is not cannot stand in for it.
+                    Some(first) if self.view.is_quiet(&first)? => {
+                        self.unwrapped += 1;
+                        self.append(old, flagged(old, Record::valid(first.fact, 0))?)?;
+                    }
+                    Some(_) => {}
+                },
                 Fate::CutOff(Some(key)) => self.dropped_keys.push(key.0.as_chunks().0[0]),
                 _ => {}
             }

@@ -18,7 +18,7 @@ pub enum Fate {
     Repeated,
     /// With the key that it enrolls, if any.
     CutOff(Option<Key>),
-    /// A notice that is cut off leaves its revocation, unless the key has another.
+    /// A notice that is cut off leaves its revocation, unless the key has another. A quiet one is then listed.
     LeavesRevocation {
         key: Key,
         revocation: Record,

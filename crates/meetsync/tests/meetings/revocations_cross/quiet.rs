@@ -112,3 +112,31 @@ fn what_a_refused_thief_has_planted_stays_quiet_in_a_snapshot() {
         assert!(puppets.iter().all(|it| is_revoked(&third, it)) && count_held(&third, &junk) <= 64, "{name}");
     }
 }
+
+/// The carrier has the revocation quietly, and lists only a notice, whose signer then falls.
+#[test]
+fn a_compaction_that_drops_a_notice_lists_a_revocation_in_its_place() {
+    for is_same_revocation in [true, false] {
+        let net = Network::new();
+        let (tablet, lost) = (&net.teams[0][4], net.enroll(&net.teams[0][4], Role::Subkey));
+        let allowances = Allowances { device_bytes: 100, ..Allowances::default() };
+        let carrier = net.device_with(&net.root, &[], Settings { allowances, ..settings() });
+        let news = [lost.enrollment(), net.revoke(tablet, &lost)];
+        meet(&net.device(&net.coordinators[0], &news), &carrier);
+        let announced = if is_same_revocation { news[1].clone() } else { net.revoke(&lost, &lost) };
+        let notices = [tablet, &net.teams[0][0]].map(|signer| signer.notice(&announced));
+        give(&carrier, &[&notices[..], &[net.depose(0)]].concat());
+        let revocations = [news[1].clone(), announced];
+        assert_eq!((count_held(&carrier, &notices), count_held(&carrier, &revocations)), (2, 0));
+
+        let before = carrier.ledger().store().view().unwrap().len();
+        let compaction = carrier.compact(&mut |_, _| ()).unwrap();
+        assert_eq!((count_held(&carrier, &notices), count_held(&carrier, &news[1..])), (0, 1));
+        assert_eq!(compaction.kept_facts + compaction.dropped_facts, before + 1);
+        assert_eq!(carrier.compact(&mut |_, _| ()).unwrap().dropped_facts, 0);
+
+        let third = net.device(&net.coordinators[1], &[]);
+        meet(&third, &carrier);
+        assert!(is_revoked(&carrier, &lost) && is_revoked(&third, &lost));
+    }
+}
