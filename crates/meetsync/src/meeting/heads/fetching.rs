@@ -322,8 +322,11 @@ impl Fetching {
             return CoveredHeads::default();
         }
         let (mut spans, mut lacking) = (self.known.clone(), Vec::new());
-        let awaited =
-            self.awaited.iter().flat_map(|(team, all)| all.iter().map(move |(page, _)| (*page, team)));
+        let awaited = self.awaited.iter().flat_map(|(team, all)| {
+            // The signer may have fallen since the peer listed the head. Then it never comes, and no answer needs it.
+            let live = all.iter().filter(|(_, head)| !self.signers.is_cut_off(&head.signer));
+            live.map(move |(page, _)| (*page, team))
+        });
         // If there are too many to name, the pages with the most do not count at all.
         let pages = awaited.into_group_map().into_iter().sorted_by_key(|(page, teams)| (teams.len(), *page));
         for (page, teams) in pages {

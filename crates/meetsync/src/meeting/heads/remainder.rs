@@ -41,8 +41,8 @@ pub fn heads_of(subtrees: &[Subtree]) -> Spans {
 #[derive(Default)]
 pub struct Signers {
     by_hash: HashMap<[u8; 6], Signer>,
-    /// The teams whose admins have been read, and those of them with more admins than an answer can rest on.
-    read: HashSet<Scope>,
+    /// Each signer that has been looked for among a team's admins, and the teams with more admins than an answer can rest on.
+    read: HashSet<(Scope, [u8; 6])>,
     crowded: HashSet<Scope>,
 }
 
@@ -57,10 +57,14 @@ impl Signers {
         if self.crowded.contains(team) { Some(&Signer::Irrelevant) } else { self.by_hash.get(hash) }
     }
 
-    /// It reads the admins of a bounded number of teams in all.
+    pub fn is_cut_off(&self, hash: &[u8; 6]) -> bool {
+        matches!(self.by_hash.get(hash), Some(Signer::Irrelevant))
+    }
+
+    /// It reads a team's admins a bounded number of times in all.
     pub fn look_up(&mut self, view: &View, names: &Names, team: &Scope, hash: &[u8; 6]) -> Result<()> {
         let has_room = self.read.len() < view.caps().lacking_heads;
-        if self.get(team, hash).is_some() || !has_room || !self.read.insert(team.clone()) {
+        if self.get(team, hash).is_some() || !has_room || !self.read.insert((team.clone(), *hash)) {
             return Ok(());
         }
         let (mut admins, most) = (Vec::new(), view.caps().team_admins);

@@ -2,6 +2,7 @@
 
 mod behind_on_heads;
 mod cut_at_peer;
+mod fallen_signers;
 mod many_heads;
 
 use std::sync::Arc;
