@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** repeating `test_they_hold_for_new_and_partial_devices` at a load of about 230. In 1 of 100 runs, a device with `keep` refused the roster of one team of another scope as `not_agreed`, just after a finished meeting with a whole witness. No answer was wrong.
 
-That record is gone. A recorder that asks about every team after each meeting showed the same refusal again, and that run was traced.
+That record is gone. A recorder that asks about every team after each meeting showed the same refusal again, and that run was traced. A later run showed it for another reason, which was [the judge's mistake](bug-13001-the-judge-and-a-partial-witness-for-heads.md). The first run had a witness with a new disk too, so it may have been either.
 
 **Cause.** The witness had listed an admin's head for that team, and the admin's revocation arrived before the head had crossed. The head is then cut off, and is never stored. The meeting rightly counted as finished without it (`Fetching::remainder`). But the agreement still excepted every team with a head that had not come (`Fetching::covered`), so the phone refused until its next meeting.
 

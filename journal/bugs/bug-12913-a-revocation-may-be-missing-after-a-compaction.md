@@ -12,7 +12,7 @@ Status: fixed.
 - a whole device, one that keeps the signer's scope, and one that keeps another;
 - then either a kill, a compaction, a kill and a second compaction, or a compaction, a kill, a wipe and a second compaction. Last, a root enrolls the key again.
 
-The device called the key revoked after every step, in all 408. In 40 it listed nothing that revokes the key after the compaction. In each of those the quiet record had come first and the operator had handed in no bare revocation. That matches all that is known of the first run, whose device also called the key revoked in the end.
+The device called the key revoked after every step, in all 408. In 40 it listed nothing that revokes the key after the compaction. In each of those the quiet record had come first and the operator had handed in no bare revocation. (The device that keeps the signer's scope never stored a quiet one.) That matches all that is known of the first run, whose device also called the key revoked in the end.
 
 **A wrong guess.** The judge does not forget a quiet record at a restart. It stops allowing for one once a listed fact revokes the key, and then demands that one always does. That demand is reasonable, so the judge is unchanged.
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh, may_be_called_revoked, may_be_enrolled_since, may_be_replaced_by_a_warning
-from ..judge.gap import may_have_missed, witness_may_warn
+from ..judge.gap import is_harm, may_have_missed, witness_may_warn
 from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
 from ..judge.lost_rosters import witness_lacks_roster
@@ -61,6 +61,8 @@ def meetings_that_make_due(history: History, call: Call, held: Trust, subtree: s
             is_finished = outcome == "complete" or outcome == "partial" and claimed_to_be_witness(run, before)
             # A peer that keeps less is a witness for less.
             is_finished &= history.keeps_scopes_of(peer.device, run.device) and not history.items.unkept(peer) & ~history.items.unkept(run)
+            if not call.body and is_about_other_scope(history, call):
+                is_finished &= has_had_all_heads(history, peer, before)
             is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
             is_finished &= not (subtree and was_cut_before(history, meeting, subtree))
             keeps_less = history.items.unkept(run, peer) if despite_new_members else any(history.keeps.get(each.device) for each in (run, peer))
@@ -68,6 +70,22 @@ def meetings_that_make_due(history: History, call: Call, held: Trust, subtree: s
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
                 if call.body or not (witness_lacks_roster(history, call, meeting, peer) or witness_may_warn(history, call, meeting, peer)):
                     yield meeting
+
+
+def has_had_all_heads(history: History, run: Run, time: float) -> bool:
+    """A partial device speaks for other scopes' teams once it is confirmed, and has then finished a meeting with a whole witness."""
+    if not history.keeps.get(run.device):
+        return True
+    timeline = history.timelines[run.device]
+    since = max((item["t"] for item in timeline if is_harm(item) and item["t"] < run.start), default=0)
+    runs = [each for each in history.runs_of[run.device] if since < each.start <= run.start]
+    for visit in (visit for each in runs for visit in each.contacts if visit.meeting.end < time):
+        report, start = visit.meeting.body, visit.meeting.start - history.skew
+        is_finished = report and report["outcome"] == "partial" and not report["unsettled"]
+        is_whole_witness = not history.keeps.get(visit.peer.device) and claimed_to_be_witness(visit.peer, start)
+        if is_finished and is_whole_witness and any(claimed_to_be_witness(each, start) for each in runs):
+            return True
+    return False
 
 
 def may_need_more(history: History, call: Call, before: Trust, after: Trust) -> bool:

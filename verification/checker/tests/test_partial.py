@@ -98,6 +98,33 @@ class FullMember(Script):
             self.follow(device)
 
 
+class PartialWitness(Script):
+    """`a` keeps all that `b` does, and more. `r` is whole. `b` asks about a team that it does not keep."""
+
+    KIT, DEVICES = [*KIT, roster("r1", 1, "C")], "abr"
+    FINISHED = {"outcome": "partial", "unsettled": []}
+
+    def chapters(self):
+        return (self.asking,)
+
+    def asking(self):
+        self.events[0]["keeps"] = {"a": self.said("a keeps", ["t", "elsewhere"]), "b": self.said("b keeps", ["elsewhere"])}
+        for device in self.DEVICES:
+            self.start(device, *FIRST, "r1")
+            self.link(device)
+        self.call("a", "meetings", self.said("a meets r", {"outcome": "cut"}), address="r")
+        self.follow("a")
+        if self.said("a is put back", False):
+            self.note("fault", device="a", kind="backup", copy="old")
+            self.note("fault", device="a", kind="restore", copy="old")
+        self.start("a", *FIRST, "r1")
+        self.link("a")
+        self.call("b", "meetings", self.FINISHED, address="a")
+        self.call("b", "roster", stale("not_agreed", subtree=None), team="t")
+        for device in self.DEVICES:
+            self.follow(device)
+
+
 def complaints_at_the_end(lies):
     history, findings = History([Stranded(lies).events], skew=0.001), Findings()
     part, whole = (history.runs_of[device][-1].most_trust() for device in "ba")
@@ -142,3 +169,10 @@ class Partial(unittest.TestCase):
         ):
             found = [each for promise, each in complaints(FullMember, lies) if promise == LOCAL]
             self.assertEqual([BESIDE_A_FULL_MEMBER in each for each in found], [False], lies)
+
+    def test_a_partial_witness_speaks_for_other_scopes_only_once_it_has_had_all_heads(self):
+        finished = {"a meets r": PartialWitness.FINISHED}
+        for lies in {}, {**finished, "a is put back": True}:
+            self.assertNotIn(LOCAL, violations(PartialWitness, lies), lies)
+        for lies in finished, {"a keeps": []}, {"b keeps": ["t"]}:
+            self.assertIn(LOCAL, violations(PartialWitness, lies), lies)
