@@ -30,4 +30,7 @@ Since [bug 11013](../bugs/bug-11013-a-removal-that-a-full-subtree-declined-is-gi
 - Promise 10 has a further case that needs a person.
 - The second folder still names a roster that was given up. So a later wipe awaits it again, unless its team has signed since.
 - The entries are not indexed by team. A question goes through the list in memory, and the review after a meeting looks each entry up. With thousands of rosters lost for good, that cost now stays. It was not measured.
-- A roster is given up once a higher version is in force. If that version is cut off later, the older one answers.
+
+## No version ends the wait for good
+
+The first rule gave a roster up once a version as high was in force. That gave two wrong yeses, [bugs 13305 and 13306](../bugs/bug-13305-a-lost-removal-behind-a-version-that-falls.md). Now every verified roster turns quiet, and each question decides whether it matters.

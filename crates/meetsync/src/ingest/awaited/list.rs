@@ -17,7 +17,7 @@ impl List {
         let mut all = old.into_iter().chain(new).unique_by(|fact| fact.id).collect_vec();
         all.sort_by_key(|fact| Reverse(fact.version()));
         let mut counts = HashMap::new();
-        let (mut all, lower): (Vec<_>, Vec<_>) = all.into_iter().partition(|fact| {
+        let (mut all, mut lower): (Vec<_>, Vec<_>) = all.into_iter().partition(|fact| {
             let place = (fact.chain.clone(), fact.roster().map(|(team, _)| team.clone()));
             *counts.entry(place).and_modify(|count| *count += 1).or_insert(1) <= 2
         });
@@ -27,6 +27,7 @@ impl List {
             all = in_fair_order(all, 1, |fact| (&fact.chain, 1));
             all.truncate(most);
         }
+        lower.sort_by_key(Awaited::is_quiet);
         let lower = in_fair_order(lower, 1, |fact| (&fact.chain, 1));
         let left = places.saturating_sub(all.len());
         self.facts.extend(all.into_iter().chain(lower.into_iter().take(left)));

@@ -19,7 +19,7 @@ impl Ledger {
         }
         // A view from before a repair would show the rosters that it has lost as held.
         let Some(()) = unless_rewritten(view.check())? else { return Ok(()) };
-        let (trust, now) = (self.trust_at(view.clone()), self.options.clock.uptime());
+        let now = self.options.clock.uptime();
         let passed = least_time_since(before.as_of, *started, now);
         let (full, is_disk_full) = (self.without_room(view)?, self.store().is_low_on_space());
         let mut list = List { facts: Vec::new(), as_of: now };
@@ -78,8 +78,9 @@ impl Ledger {
             }
             if !is_over {
                 list.facts.push(fact);
-            } else if fact.is_above_version_in_force(&trust)? {
-                // It may have removed a member, and the passing of time says nothing about that.
+            } else if fact.verified_roster().is_some() {
+                // It may have removed a member, and the passing of time says nothing about that. Nor does a higher
+                // version, which may yet be cut off or get a rival.
                 list.facts.push(Awaited { waited: QUIET, ..fact });
             }
         }

@@ -60,10 +60,13 @@ fn it_outlasts_a_restart_a_compaction_a_full_disk_and_a_wipe() {
 }
 
 #[test]
-fn it_ends_with_the_roster_or_with_any_version_as_high() {
+fn it_ends_with_the_roster_or_its_list_or_a_higher_version() {
     let net = Network::new();
     let team = &net.teams[1];
-    let [same, higher] = [2, 3].map(|version| net.roster(&team[0], version, &team[..4]));
+    let (same, higher) = (
+        net.root.roster(&team[0].scope.to_string(), 2, &Vec::from_iter(&team[..3])),
+        net.roster(&team[0], 3, &team[..4]),
+    );
     for (cure, expected) in [(versions(&net)[1].clone(), 2), (same, 2), (higher, 3)] {
         let tablet = quiet(&net);
         tablet.device.add_facts(&[cure]).unwrap();
@@ -72,6 +75,36 @@ fn it_ends_with_the_roster_or_with_any_version_as_high() {
             (version(&tablet, 1), tablet.device.status().unwrap().partly_stale),
             (Some(expected), None)
         );
+    }
+}
+
+#[test]
+fn a_rival_of_the_lost_roster_does_not_answer() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let tablet = quiet(&net);
+    give(&tablet.device, &[net.roster(&team[0], 2, &team[..4])]);
+    wait_a_period(&tablet);
+    assert_eq!(version(&tablet, 1), None);
+    meet_a_witness_with(&tablet, &versions(&net));
+    assert_eq!(version(&tablet, 1), Some(1));
+}
+
+#[test]
+fn it_counts_again_when_the_higher_version_is_cut_off_or_gets_a_rival() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let deputy = net.enroll(&team[0], Role::Admin);
+    for fall in [net.revoke(&team[0], &deputy), net.roster(&deputy, 3, &team[..2])] {
+        let tablet = after_loss(&net, &versions(&net));
+        give(&tablet.device, &[deputy.enrollment(), net.roster(&deputy, 3, &team[..3])]);
+        (0..2).for_each(|_| wait_a_period(&tablet));
+        assert_eq!((version(&tablet, 1), tablet.device.status().unwrap().partly_stale), (Some(3), None));
+        let tablet = tablet.restart();
+        meet_a_witness_with(&tablet, &[deputy.enrollment(), fall]);
+        assert_eq!(version(&tablet, 1), None);
+        meet_a_witness_with(&tablet, &versions(&net));
+        assert_eq!(version(&tablet, 1), Some(2));
     }
 }
 
