@@ -217,3 +217,30 @@ fn a_tail_that_cannot_be_written_keeps_nothing_out_of_the_second_copy() -> Check
     }
     Ok(())
 }
+
+/// Bug 13051. The file has borrowed its zeros from the disk's reserve, and gives them back before the log has followed.
+#[test]
+fn a_small_wal_that_gives_back_its_room_keeps_its_records() -> Checked {
+    let mut held = 0;
+    for (free, operations) in itertools::iproduct!((20_000..30_000).step_by(1000), 0..8) {
+        let mut script = Script::new(0);
+        (script.caps.wal_bytes, script.caps.name_bytes) = (1000, 100);
+        let mut node = script.node("root-0")?;
+        node.wipe();
+        node.settings.disk_reserve_bytes = 4096;
+        node.disk.leave_free(free);
+        node.start(Device::open)?;
+        drop(node.disk.remove("reserve"));
+        node.disk.leave_free(0);
+        let stolen = GENESIS.member("root-1");
+        node.add(&script.revocation("root-1", stolen))?;
+        held += usize::from(node.observer.model.revoked.contains(&stolen.key()));
+        node.disk.fail_after(operations, DiskFault::Kill);
+        node.maintain(10)?;
+        node.stop(DiskFault::Kill);
+        node.disk.stop_failing();
+        node.start(Device::open)?;
+    }
+    assert!(held > 0);
+    Ok(())
+}

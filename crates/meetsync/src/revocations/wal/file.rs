@@ -552,7 +552,7 @@ impl WalFile {
         let file = self.handle.clone().filter(|_| self.condition == Condition::Sound)?;
         let size = file.size().ok().filter(|size| *size == self.size - 1)?;
         let shortfall = self.reserve.checked_sub(self.disk.free_bytes().ok()?).filter(|it| *it > 0)?;
-        let keeps = size.min(self.extent.end - FIRST_RECORD + self.size / TIGHT_PART);
+        let keeps = size.min(self.extent.end + (self.size / TIGHT_PART).saturating_sub(FIRST_RECORD));
         let frees = size.next_multiple_of(BLOCK_BYTES) - keeps.next_multiple_of(BLOCK_BYTES);
         Some(Loan { file, keeps, frees: frees.min(size - keeps), shortfall })
     }
