@@ -4,7 +4,7 @@ Status: fixed in the judges. The product was right in each.
 
 **Found by** 500 seeds from 128000000 for each of the usual options, `--partial`, `--bulletins` and `--at-home`, on `3a1653dc`. All four are of `--at-home`. Seed 127000714 and the fresh seeds from 131000000 are traced here too.
 
-**Causes.** Each was shown by prints in the library. No fix of the product bred a fault, but the judges had not been taught several of its rules.
+**Causes.** Prints in the library showed each, unless its row says otherwise. No fix of the product bred a fault, but the judges had not been taught several of its rules.
 
 | seeds | what happened | the old rule | the new rule |
 | --- | --- | --- | --- |
@@ -17,8 +17,13 @@ Status: fixed in the judges. The product was right in each.
 | 131000747 | The device awaited a lost roster, which no peer had | The operator took that for a wait for too many revocations, and so never gave the roster up | A refusal that names a team is for a roster |
 | 131006110 | The operator gave up a lost roster while the device had only the name of a revoked key. That declaration also says that the revocations were handed in again, so the device then trusted the key | The operator holds that declaration back only under the alarm | Whenever the device refuses a key as `revocation_declined`. The seed also led to [bug 13050](bug-13050-the-cure-for-a-name-closes-the-gap.md) |
 | 131007815 | A peer named only some of its heads in a full subtree, and one of them was declined. The device waited for the others below that signer | The judge did not know that comparison | After a list that is not whole, or has over two lacked heads, it may wait below their signers, or where those meet |
+| 131014441 | The message that took a digest back had arrived, but the meeting had failed on a message before it | What has arrived is read | Not in a meeting that the device has given up for a fault |
+| 131013695 | A lying root called the witness revoked, in a meeting that ran beside the complete one | After a complete meeting the device answers about its witness | Unless a peer above that key has called it revoked in another meeting, which was still open when this one began |
+| 131013258 | A new device had answered on its briefing, and the subtree then filled. Until it has caught up, it says `not_caught_up` in place of `not_agreed`. This was read from the trace and the code | Limit E excuses only a refusal that names the subtree | Also that refusal of a new device, if every chain of the key lies in a full subtree |
+| 131014160 | The device acknowledged a roster in the call that found damage, and was then put back. Its second folder named the roster | Only a roster that was listed can be lost | Also one that was acknowledged in a call after which the device could not list |
+| 131015556 | A read failed as the device unpacked facts that it held already. It ended its agreements, since they could have been revocations | That takes a fact that it lacks | Any fact that it has been sent in that meeting |
 
-Seeds 131004034, 131006766 and 131010456 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
+Seed 131014671 was a fault of the product, [bug 13051](bug-13051-a-small-log-gives-back-its-records.md). Seeds 131004034, 131006766, 131010456 and 131014992 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
 
 **The excuse for `facts_missed` is narrower too.** Any damage used to explain that refusal. Where it names no peer, the judge of the design now demands a failing or full disk, a death in a call, harm to the lists or the names, facts that came to a damaged store, or harm to the log that the second folder cannot make up for. Damage to the index or the manifest alone is no cause. In about 3,000 seeds, prints showed only a lost or truncated log behind the refusals that had none of the other causes, and only on devices without a second disk. This excuse still does not expire.
 

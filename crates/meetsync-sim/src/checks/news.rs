@@ -32,6 +32,8 @@ pub struct Contact {
     /// What it held after its last call.
     pub peer_holds: RefCell<Rc<Model>>,
     pub began: Duration,
+    /// When the device's session was last called.
+    pub last_call: Cell<Duration>,
     /// What the device held then, and the keys that an honest peer knew to be revoked.
     pub held: Rc<Model>,
     pub revoked_at_peer: BTreeSet<Key>,

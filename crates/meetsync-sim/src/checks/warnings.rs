@@ -1,12 +1,14 @@
 //! What peers have said that they or the device lack, which is cause for two refusals.
 
+use std::rc::Rc;
+
 use meetsync::Staleness;
 use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::meeting::wire::{Message, NewsMessage};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
-use super::{Observer, Question};
+use super::{Contact, Observer, Question};
 
 #[derive(Clone, Default)]
 pub struct Warnings {
@@ -14,8 +16,11 @@ pub struct Warnings {
     revoked: Vec<(Key, [u8; 8])>,
     /// The chain of a sponsor at or below a peer that has given a digest of its revoked keys, and whether those are subkeys.
     digested: Vec<(Subtree, bool)>,
-    /// Those that the device has not heard taken back.
     short_digests: Vec<ShortDigest>,
+    /// How many bytes of the meeting have reached the device.
+    received: u64,
+    /// The device has given the meeting up for a fault, and may not have read all of those.
+    pub has_failed: bool,
     lacked: Vec<(Subtree, Scope, u64, Option<[u8; 3]>)>,
 }
 
@@ -41,6 +46,14 @@ impl Observer {
     pub fn is_warned_of_roster(&self, question: &Question, why: &Staleness) -> bool {
         matches!(why, Staleness::NotAgreed { .. } | Staleness::WitnessUntrusted { .. })
             && self.contacts.iter().any(|it| it.warnings.borrow().lack_roster(&self.model, question))
+    }
+
+    /// Whether that refusal is for a key that was called revoked in another meeting, which was still open when `this` began.
+    pub fn is_warned_beside(&self, this: &Contact, question: &Question, why: &Staleness) -> bool {
+        let Staleness::NotAgreed { subtree: Some(key) } = why else { return false };
+        let is_beside = |it: &&Rc<Contact>| !std::ptr::eq(&***it, this) && it.last_call.get() >= this.began;
+        let mut others = self.contacts.iter().filter(is_beside);
+        others.any(|it| it.warnings.borrow().call_revoked(&self.model, question, *key, it.is_whole.get()))
     }
 
     /// Whether a peer's warning since the start has ended an answer. A peer that lacks a roster ends only its own
@@ -91,7 +104,14 @@ impl Warnings {
         for digest in self.short_digests.iter_mut().filter(|it| it.taken_back == TakenBack::InThisFlight) {
             digest.taken_back = TakenBack::After(received + on_its_way as u64);
         }
-        self.short_digests.retain(|it| !matches!(it.taken_back, TakenBack::After(due) if due <= received));
+        self.received = received;
+    }
+
+    /// The short digests that the device may not have heard taken back.
+    fn standing_digests(&self) -> impl Iterator<Item = &ShortDigest> {
+        let has_arrived =
+            |it: &ShortDigest| matches!(it.taken_back, TakenBack::After(due) if due <= self.received);
+        self.short_digests.iter().filter(move |it| self.has_failed || !has_arrived(it))
     }
 
     /// Whether a peer has said that it lacks anything.
@@ -117,7 +137,7 @@ impl Warnings {
                     };
                 !is_whole
                     && (self.digested.iter().any(|it| it.0[..] == *above && it.1 == is_subkey)
-                        || self.short_digests.iter().any(is_of_sponsor))
+                        || self.standing_digests().any(is_of_sponsor))
             };
             chain
                 .iter()

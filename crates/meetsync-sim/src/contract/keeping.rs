@@ -16,6 +16,9 @@ impl Record {
         promise!(self, NoFactLost, fact.is_some(), "has taken a forgery as {intake:?}");
         let Some(fact) = fact else { return Ok(()) };
         self.revoked.extend(fact.revocation().and_then(|it| self.held.proved_key(it)));
+        if !self.is_listed && fact.as_roster().is_some() {
+            self.lost_rosters.push(fact.clone());
+        }
         self.owed.extend((!self.held.holds(&fact)).then(|| (fact.id(), fact)));
         Ok(())
     }

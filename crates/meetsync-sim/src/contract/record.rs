@@ -122,7 +122,7 @@ pub struct Record {
     /// One disk died under a call that brought revocations, and the other had no room even for their names.
     pub(super) has_dropped_names: bool,
     pub(super) has_been_cramped: bool,
-    /// Those that it has listed, and then no longer.
+    /// Those that it has listed and then no longer, or has acknowledged in a call that left it unable to list.
     pub(super) lost_rosters: Vec<Fact>,
     /// Those that its second folder should name, each with when it was lost, and its chain.
     pub(super) forgotten: Vec<(Duration, Vec<Key>, Fact)>,

@@ -75,6 +75,7 @@ impl Record {
         if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
             let is_excused = self.excuse(Limit::E, self.names_full_subtree(error), question)
                 || self.excuse(Limit::E, self.are_other_chains_full(question, error), question)
+                || self.excuse(Limit::E, self.is_briefed_on_full_subtree(question, error), question)
                 || self.excuse(Limit::B, self.has_only_witness_recanted(error), question);
             promise!(
                 self,
@@ -131,9 +132,19 @@ impl Record {
             return false;
         };
         let others = self.held.live_grants(key).filter(|it| !it.chain_to(key).contains(branch)).collect_vec();
-        let is_full =
-            |above: &[Key]| (2..=above.len()).any(|depth| self.has_reached(Level::Full, &above[..depth]));
-        !others.is_empty() && others.iter().all(|grant| is_full(&grant.above))
+        !others.is_empty() && others.iter().all(|grant| self.lies_in_full(&grant.above))
+    }
+
+    /// Whether the device is new, and every chain of the key lies in a full subtree. Until it has caught up, it gives
+    /// that as its reason in place of the subtree.
+    fn is_briefed_on_full_subtree(&self, question: &Question, error: &Error) -> bool {
+        let (Some(key), Error::Stale(Staleness::NotCaughtUp)) = (question.key(), error) else { return false };
+        let grants = self.held.live_grants(key).collect_vec();
+        self.is_new && !grants.is_empty() && grants.iter().all(|grant| self.lies_in_full(&grant.above))
+    }
+
+    fn lies_in_full(&self, above: &[Key]) -> bool {
+        (2..=above.len()).any(|depth| self.has_reached(Level::Full, &above[..depth]))
     }
 
     fn has_only_witness_recanted(&self, error: &Error) -> bool {

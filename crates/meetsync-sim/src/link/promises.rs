@@ -72,12 +72,12 @@ impl Link {
             node.observer.offered_to_faulty_disk_at = Some(self.env.time.now());
         }
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
-        // It cannot tell whether a revocation was among the facts that it could not unpack.
+        // It cannot tell whether a revocation was among the facts that it could not unpack, even if it holds them all.
         let has_failed_to_read = node.disk.failed_reads() > failed_reads
             || (node.disk.failed_reads() > 0
                 && before.fault.is_none()
                 && end.report.fault == Some(meetsync::Fault::Disk));
-        if has_failed_to_read && !end.traffic.offered.is_empty() {
+        if has_failed_to_read && (end.traffic.has_had_facts || !end.traffic.offered.is_empty()) {
             node.observer.allow_lapse();
         }
         if end.traffic.is_disowned {
@@ -91,6 +91,11 @@ impl Link {
         if end.is_listening {
             node.may_keep_revocations(&[&end.traffic.announced[..], &end.traffic.handed_over].concat());
         }
+        if let Some(contact) = &end.contact {
+            contact.last_call.set(self.env.time.now());
+            contact.warnings.borrow_mut().has_failed = end.report.fault.is_some();
+        }
+        self.encounter.warnings(index).has_failed = end.report.fault.is_some();
         let Some(result) = node.call(|_| result)? else {
             (end.worker, end.session) = (None, None);
             return Ok(None);
