@@ -156,7 +156,7 @@ class Machine:
                 return
             if waiting == before and undeclared:
                 for device in (device for device in own if device.name == undeclared):
-                    kit.command(self.program, device.folder, "declare-current", "--yes")
+                    kit.command(self.old_program if device.is_old() else self.program, device.folder, "declare-current", "--yes")
                 undeclared = waiting = None
                 self.barrier(hub, hubs, f"declared-{number}")
             elif waiting == before:

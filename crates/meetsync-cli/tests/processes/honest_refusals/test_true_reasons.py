@@ -59,6 +59,7 @@ class Reasons(ProcessTest):
 
         threading.Thread(target=serve, daemon=True).start()
         self.assertIn("another release", root.run("roster", "sign", "north", root.key).stderr)
+        self.assertIn("another release", root.run("status").stderr)
 
 
 class RaisedDuringAHandover(ProcessTest):
