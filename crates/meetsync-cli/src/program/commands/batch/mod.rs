@@ -174,7 +174,12 @@ fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
         // Others have written to this stick, so a link of that name is replaced, and never followed. If it cannot be
         // removed, making the file fails.
         let _ = fs::remove_file(&path);
-        fs::File::create_new(&path).and_then(|mut file| file.write_all(welcome.as_bytes())).at(&path)?;
+        let mut file = fs::File::create_new(&path).at(&path)?;
+        file.write_all(welcome.as_bytes()).and_then(|()| file.sync_all()).at(&path)?;
+    }
+    for names in [folder, &folder.join("..")] {
+        // Not every file system for sticks can sync a folder.
+        fs::File::open(names).and_then(|names| names.sync_all()).ok();
     }
     drop(progress);
     let welcomes = count(plan.new.len() + plan.done.len(), "welcome");

@@ -15,6 +15,9 @@ const COLUMNS: [&str; 6] = ["request", "label", "team", "role", "scope", "key"];
 /// Beside any word that begins with `expir`.
 const WORDS_FOR_AN_END: [&str; 10] =
     ["until", "till", "end", "ends", "valid", "validity", "deadline", "duration", "lifetime", "ttl"];
+/// Only as the letters of a whole heading, since `Issued to` names no end.
+const HEADINGS_FOR_AN_END: [&str; 7] =
+    ["to", "todate", "dateto", "lastday", "lastworkingday", "leavingdate", "departuredate"];
 
 #[derive(Clone)]
 pub struct SheetRow {
@@ -49,11 +52,12 @@ pub fn read(path: &Path) -> Result<Sheet<SheetRow>> {
     Ok(sheet)
 }
 
-/// Such as `expires`, `Valid to` or `endDate`.
+/// Such as `expires`, `Valid to`, `endDate` or `Last day`.
 fn names_an_end(head: &str) -> bool {
     let lower = head.to_lowercase();
     let mut words = lower.split(|c: char| !c.is_alphabetic());
     lower.contains("expir")
+        || HEADINGS_FOR_AN_END.contains(&words.clone().collect::<String>().as_str())
         || words.any(|word| {
             let first = ["date", "until", "till", "to"].iter().find_map(|last| word.strip_suffix(last));
             [Some(word), first].iter().flatten().any(|word| WORDS_FOR_AN_END.contains(word))
