@@ -43,7 +43,7 @@ pub struct ChosenGuardians {
     /// A key that may help to revoke the new one, if it is stolen and its sponsor is far away
     #[arg(long = "guardian", value_name = "KEY")]
     pub keys: Vec<KeyName>,
-    /// How many guardians must agree [default: more than half]
+    /// How many guardians must agree [default: more than half, and at most 8]
     #[arg(long, requires = "keys")]
     pub quorum: Option<u8>,
 }

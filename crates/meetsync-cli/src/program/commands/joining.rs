@@ -136,6 +136,7 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     Ok(Exit::of(standing == Standing::Trusted))
 }
 
+/// Of 16 it is only half, since a revocation has no room for more cosignatures.
 fn majority(of: usize) -> u8 {
-    if of == 0 { 0 } else { (of / 2 + 1).try_into().unwrap_or(u8::MAX) }
+    if of == 0 { 0 } else { (of / 2 + 1).min(Guardians::MAX_QUORUM.into()) as u8 }
 }
