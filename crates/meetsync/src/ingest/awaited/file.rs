@@ -105,7 +105,8 @@ impl AwaitedFacts {
         network: NetworkId,
         gap: Arc<Gap>,
     ) -> Result<Arc<Self>> {
-        let (list, is_lost) = read_both(store, options.second_disk.as_deref(), network)?;
+        let (list, copies) = read_both(store, options.second_disk.as_deref(), network)?;
+        let is_lost = copies == Copies::Lost;
         let list = Arc::new(list);
         let this = Arc::new(Self {
             disks: [store.shared_disk()].into_iter().chain(options.second_disk.clone()).collect(),
@@ -117,7 +118,7 @@ impl AwaitedFacts {
             saved: list.into(),
             started: Some(options.clock.uptime()).into(),
             shown: Mutex::default(),
-            save_at: None.into(),
+            save_at: (copies == Copies::Unequal).then(|| options.clock.uptime()).into(),
         });
         if is_lost {
             this.gap.open(Cause::Unnamed);
@@ -195,8 +196,18 @@ impl AwaitedFacts {
     }
 }
 
-/// Unites the lists of both disks. Also returns whether there was a list, of which no copy can be read.
-fn read_both(store: &Store, second_disk: Option<&dyn Disk>, network: NetworkId) -> Result<(List, bool)> {
+/// What a start has found of the list.
+#[derive(Clone, Copy, PartialEq)]
+enum Copies {
+    Equal,
+    /// One is damaged, missing or old. It must learn what the other has, or one further fault would lose that.
+    Unequal,
+    /// There was a list, of which no copy can be read.
+    Lost,
+}
+
+/// Unites the lists of both disks.
+fn read_both(store: &Store, second_disk: Option<&dyn Disk>, network: NetworkId) -> Result<(List, Copies)> {
     let mut has_unreadable = false;
     // A second disk that fails must not keep the device from starting.
     let mut second = second_disk.and_then(|disk| {
@@ -207,7 +218,12 @@ fn read_both(store: &Store, second_disk: Option<&dyn Disk>, network: NetworkId) 
         has_unreadable = true;
         if second.is_some() || matches!(error, StoreError::Damaged(_)) { Ok(None) } else { Err(error) }
     })?;
-    let is_lost = has_unreadable && first.is_none() && second.is_none();
+    let copies = match (&first, &second) {
+        (None, None) if has_unreadable => Copies::Lost,
+        (Some(first), Some(second)) if first.facts != second.facts => Copies::Unequal,
+        (Some(_), None) | (None, Some(_)) if second_disk.is_some() => Copies::Unequal,
+        _ => Copies::Equal,
+    };
     // The second disk's list may be left from another store, with another log.
     for fact in second.iter_mut().flat_map(|list| &mut list.facts) {
         if let Kind::Revocations { since, .. } = &mut fact.kind {
@@ -222,7 +238,7 @@ fn read_both(store: &Store, second_disk: Option<&dyn Disk>, network: NetworkId) 
     let (unstored, others): (Vec<_>, Vec<_>) = others.partition(|fact| fact.class() == Class::Unstored);
     others.into_iter().for_each(|fact| list.add(fact, store.caps().awaited_facts));
     list.add_unstored(unstored, store.caps().unstored_rosters, Room::Ample);
-    Ok((list, is_lost))
+    Ok((list, copies))
 }
 
 impl Ledger {

@@ -103,6 +103,24 @@ fn the_name_outlasts_further_wipes_and_folds() {
 }
 
 #[test]
+fn a_start_mends_the_second_folders_list_of_awaited_facts_so_that_a_later_wipe_stops_no_other_team() {
+    for is_removed in [false, true] {
+        let net = Network::new();
+        let rosters = versions(&net);
+        let tablet = wiped(tablet(&net, &rosters));
+        assert_eq!(answers_beside(&tablet, &rosters[..1]), [Awaited, Version(0)]);
+        match is_removed {
+            true => tablet.copy.remove("awaited").unwrap(),
+            false => tablet.copy.corrupt("awaited", |bytes| bytes[10] ^= 1),
+        }
+        let tablet = tablet.restart();
+        maintain(&tablet.device);
+        assert!(tablet.copy.open("awaited").is_ok());
+        assert_eq!(answers_beside(&wiped(tablet), &rosters[..1]), [Awaited, Version(0)]);
+    }
+}
+
+#[test]
 fn a_roster_whose_signers_enrollment_is_forgotten_too_is_awaited() {
     let net = Network::new();
     let deputy = net.enroll(&net.teams[1][0], Role::Admin);
