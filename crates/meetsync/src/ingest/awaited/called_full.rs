@@ -2,7 +2,7 @@
 //!
 //! A device that holds only a part of that subtree cannot measure it, and neither can its teammates. So the report
 //! overrules them for one period, also after a restart. It ends sooner if the key takes it back, or if a key on the
-//! chain is revoked.
+//! chain is revoked. Meanwhile the device is no witness for the subtree's teams (`lacks.rs`).
 
 use std::time::Duration;
 

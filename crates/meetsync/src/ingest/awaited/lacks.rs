@@ -60,27 +60,34 @@ impl LedgerView<'_> {
     }
 
     fn as_lacked(&self, fact: &Awaited) -> Option<LackedRoster> {
+        let anyone_below = || fact.chain.up_to(fact.chain.len().min(MAX_CHAIN)).child(NOT_RECEIVED);
         let (signer, scope, (version, members)) = match &fact.kind {
             Kind::Roster { team, version } => (fact.chain.clone(), team.clone(), (*version, None)),
             Kind::Unstored { team, version, members } => {
                 (fact.chain.clone(), team.clone(), (*version, *members))
             }
             Kind::Admin { key, scope } => (fact.chain.child(*key), scope.clone(), ANY_ROSTER),
-            Kind::HeldBack => (
-                fact.chain.up_to(fact.chain.len().min(MAX_CHAIN)).child(NOT_RECEIVED),
-                self.scope_of(&fact.chain),
-                ANY_ROSTER,
-            ),
+            Kind::HeldBack => (anyone_below(), self.scope_of(&fact.chain).unwrap_or(Scope::ALL), ANY_ROSTER),
+            // A peer remembers a `NoRoom` from above, so two devices that passed the report on in that way could renew
+            // each other's for good.
+            Kind::CalledFull { .. }
+                if self.view().keep().is_some() || !self.ledger.store().is_caught_up() =>
+            {
+                (anyone_below(), self.scope_of(&fact.chain)?, ANY_ROSTER)
+            }
             Kind::Member { .. } | Kind::Revocations { .. } | Kind::CalledFull { .. } => return None,
         };
         Some((signer, scope, version, members))
     }
 
-    /// A scope that holds every team for which a key in `subtree` can sign.
-    fn scope_of(&self, subtree: &Subtree) -> Scope {
-        let grants = subtree.last().and_then(|key| self.live_grants(key).ok()).unwrap_or_default();
+    /// A scope that holds every team for which a key in `subtree` can sign. `None` if no live admin is at its top.
+    fn scope_of(&self, subtree: &Subtree) -> Option<Scope> {
+        let Some(Ok(grants)) = subtree.last().map(|key| self.live_grants(key)) else {
+            return Some(Scope::ALL);
+        };
         let as_admin = grants.iter().filter(|grant| grant.role == Role::Admin && grant.subtree() == *subtree);
-        common_scope(&as_admin.map(|grant| &grant.scope).collect_vec())
+        let scopes = as_admin.map(|grant| &grant.scope).collect_vec();
+        (!scopes.is_empty()).then(|| common_scope(&scopes))
     }
 }
 

@@ -11,7 +11,7 @@ use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
 
 use super::partial::gate;
-use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, junk, raise};
+use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, TEAM_BYTES, junk, raise};
 use crate::same_facts::partial_devices::keeping;
 
 fn full_region(net: &Network) -> Vec<Fact> {
@@ -65,7 +65,6 @@ fn the_same_key_can_take_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "it answers on the word of a phone that would not")] // Known issue: bug 12906.
 fn a_phone_that_has_been_told_is_no_witness_for_those_teams() {
     let net = Network::new();
     let (phone, depot, teammate) = told_by(&net, &net.root);
@@ -78,6 +77,43 @@ fn a_phone_that_has_been_told_is_no_witness_for_those_teams() {
         teammate.roster(&net.teams[0][0].scope).is_err(),
         "it answers on the word of a phone that would not"
     );
+}
+
+#[test]
+fn phones_of_keys_above_a_full_team_do_not_renew_each_others_report() {
+    let net = Network::new();
+    let (root, team) = (Node::of(&net, &net.root, &[]), &net.teams[0][0].scope);
+    let phones = [&net.teams[0][0], &net.coordinators[0]].map(|it| {
+        let phone = Device::join(net.platform(), it.identity(), keeping(&["r0/t0"])).unwrap();
+        meet(&phone, &Node::new(&net, 16, &[]));
+        phone
+    });
+    give(&root, &junk(&net, &net.teams[0][0], 2 * TEAM_BYTES));
+    meet(&phones[1], &root);
+    for quarter in 1..=5 {
+        net.clock.advance(settings().stale_after / 4);
+        phones.iter().for_each(maintain);
+        meet(&phones[0], &phones[1]);
+        assert!(phones.iter().all(|it| it.roster(team).is_ok()) == (quarter >= 4), "{quarter}");
+    }
+}
+
+#[test]
+fn a_thief_who_calls_her_own_subtree_full_spoils_a_phones_word_only_in_her_scope() {
+    for (place, bytes, is_own_answered) in [(2, 2 * DEVICE_BYTES, true), (0, 2 * TEAM_BYTES, false)] {
+        let net = Network::new();
+        let (thief, root) = (&net.teams[0][place], Node::of(&net, &net.root, &[]));
+        let [phone, teammate] = [3, 4].map(|at| gate(&net, &net.teams[0][at], "r0", &root));
+        let liar = Node::of(&net, thief, &[]);
+        liar.hear(&junk(&net, thief, bytes));
+        net.clock.advance(settings().stale_after);
+        meet(&phone, &liar);
+        meet(&phone, &teammate);
+        assert_eq!(
+            [0, 3].map(|team| teammate.roster(&net.teams[team][0].scope).is_ok()),
+            [is_own_answered, true]
+        );
+    }
 }
 
 struct OneBoot(VirtualClock);
