@@ -235,7 +235,10 @@ impl Heard {
             match digest.is_enrolled(host) {
                 Ok(is_enrolled) => self.differing.extend(is_enrolled.then_some(digest)),
                 // A read that fails must not lose the warning.
-                Err(_) => self.differing.push(SponsorDigest { sponsor: peer.clone(), ..digest }),
+                Err(_) => {
+                    self.differing.push(SponsorDigest { sponsor: peer.clone(), ..digest });
+                    self.own.has_stand_in = true;
+                }
             }
         }
         (self.compared_at, self.reported) = (None, None);

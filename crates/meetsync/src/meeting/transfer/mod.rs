@@ -26,6 +26,7 @@ mod reader;
 pub(super) mod removals;
 pub(super) mod runs;
 mod samples;
+mod short_sum;
 pub(super) mod shown;
 pub(super) mod stream;
 mod unpacking;

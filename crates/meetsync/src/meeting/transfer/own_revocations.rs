@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::called_revoked::{Warning, marker_fingerprint};
+use super::called_revoked::Warning;
 use super::prefix;
+use super::short_sum::{KnownSets, ShortSum, enrollments};
 use crate::fact::Key;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::leftovers::marker_search::bytes_of;
@@ -21,8 +22,8 @@ use crate::meeting::parameters::Parameters;
 use crate::meeting::progress::MeetingProgress;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::address::{Span, Spans, Tier};
-use crate::store::sums::{Counts, Digest, Sum};
-use crate::store::{self, Subtree, View};
+use crate::store::sums::Counts;
+use crate::store::{self, Subtree};
 use crate::trust::{Grant, Trust};
 
 /// The number of the optional message.
@@ -38,7 +39,7 @@ type Children = (ShortId, bool);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShortDigest {
     pub children: Children,
-    /// The first bytes of the fingerprint of their markers under one chain of the sponsor. `None` takes all the sponsor's
+    /// The short sum of their markers under one chain of the sponsor. `None` takes all the sponsor's
     /// earlier ones back, since the keys that the peer may lack there have been named.
     pub fingerprint: Option<ShortId>,
 }
@@ -119,7 +120,7 @@ impl SentDigests {
             }
             if !spans.is_empty() && self.count + spans.len() <= most {
                 for span in &spans {
-                    let fingerprint = Some(prefix(&marker_fingerprint(trust.view(), salt, span)?));
+                    let fingerprint = Some(ShortSum::of_span(trust.view(), salt, span)?.to_bytes());
                     digests.push(ShortDigest { children, fingerprint });
                 }
                 self.count += spans.len();
@@ -140,8 +141,10 @@ fn sponsors(host: &Host, revocations: usize) -> Result<Vec<ShortId>> {
 /// The digests that the peer has sent, and not taken back.
 #[derive(Default)]
 pub struct HeardDigests {
-    fingerprints: BTreeMap<Children, Vec<ShortId>>,
+    fingerprints: BTreeMap<Children, Vec<ShortSum>>,
     count: usize,
+    /// A digest of the account could not be looked up, and the peer's own keys stand in for that sponsor's.
+    pub has_stand_in: bool,
 }
 
 impl HeardDigests {
@@ -155,7 +158,7 @@ impl HeardDigests {
                 Some(_) if self.count == MAX_LIST => return Err(Failure::OUT_OF_TURN),
                 Some(fingerprint) => {
                     self.count += 1;
-                    self.fingerprints.entry(children).or_default().push(fingerprint)
+                    self.fingerprints.entry(children).or_default().push(ShortSum::from_bytes(fingerprint))
                 }
                 None => drop(self.fingerprints.remove(&children)),
             }
@@ -170,6 +173,7 @@ impl HeardDigests {
             salt: parameters.salt,
             fingerprints: std::mem::take(&mut self.fingerprints),
             open: progress.open_markers(),
+            has_stand_in: self.has_stand_in,
         })
     }
 }
@@ -178,77 +182,98 @@ impl HeardDigests {
 pub struct UncomparedDigests {
     peer: Subtree,
     salt: [u8; 32],
-    fingerprints: BTreeMap<Children, Vec<ShortId>>,
+    fingerprints: BTreeMap<Children, Vec<ShortSum>>,
     /// The markers on which the two have not agreed.
     open: Spans,
+    has_stand_in: bool,
+}
+
+/// A sponsor whose markers are not agreed.
+struct Difference {
+    children: Children,
+    /// Its chains on which they are not, and how many keys it has enrolled on those. That is 0 if the sums are the same.
+    open: Vec<Subtree>,
+    keys: u64,
+    /// The sums here, for all its chains.
+    held: Vec<ShortSum>,
 }
 
 impl UncomparedDigests {
-    /// Adds the sponsors whose markers are neither agreed, nor the same as they are or once were here.
+    /// Adds the keys that the peer may have revoked. Those are all the keys of a sponsor, unless its sum is of a
+    /// [known set](KnownSets). That also settles the account's digest for that sponsor, which shows only whether it differs.
     pub fn add_to(self, host: &Host, warning: &mut Warning) {
         warning.peer = self.peer.clone();
+        let mut differences = Vec::new();
+        for &children in self.fingerprints.keys() {
+            match self.difference(host, children) {
+                Ok(difference) => differences.extend(difference),
+                Err(_) => self.add_unread(children, warning),
+            }
+        }
+        // So a thief's many keys take no reads from other sponsors.
+        differences.sort_by_key(|it| it.keys);
         let mut reads_left = host.caps().markers_read;
-        for (&children @ (name, are_subkeys), theirs) in &self.fingerprints {
-            match self.differing(host, children, theirs, &mut reads_left) {
-                Ok(sponsors) => warning.sponsors.extend(sponsors.into_iter().map(|it| (it, are_subkeys))),
-                // A read that fails must not lose the warning.
-                Err(_) if self.peer.last().is_some_and(|peer| peer.0.starts_with(&name)) => {
-                    warning.sponsors.push((self.peer.clone(), are_subkeys))
+        for difference in differences {
+            let sponsors = difference.open.iter().map(|it| (it.clone(), difference.children.1)).collect_vec();
+            match self.lacked_keys(host, &difference, &mut reads_left) {
+                Ok(Some(keys)) => {
+                    warning.names.extend(keys.iter().map(|key| prefix(&key.0)));
+                    warning.sponsors.retain(|it| self.has_stand_in || !sponsors.contains(it));
                 }
-                Err(_) => warning.names.push(name),
+                Ok(None) | Err(_) => warning.sponsors.extend(sponsors),
             }
         }
     }
 
-    fn differing(
-        &self,
-        host: &Host,
-        children: Children,
-        theirs: &[ShortId],
-        reads_left: &mut usize,
-    ) -> store::Result<Vec<Subtree>> {
-        let (tier, Some(peer)) = (tier_of(children), self.peer.last()) else { return Ok(Vec::new()) };
+    /// A read that fails must not lose the warning.
+    fn add_unread(&self, (name, are_subkeys): Children, warning: &mut Warning) {
+        match self.peer.last().is_some_and(|peer| peer.0.starts_with(&name)) {
+            true => warning.sponsors.push((self.peer.clone(), are_subkeys)),
+            false => warning.names.push(name),
+        }
+    }
+
+    fn difference(&self, host: &Host, children: Children) -> store::Result<Option<Difference>> {
+        let (tier, Some(peer)) = (tier_of(children), self.peer.last()) else { return Ok(None) };
         if !self.open.overlaps(&tier.span()) {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let trust = host.ledger.trust()?;
-        let mut sponsors = subtrees_below(&trust, peer, &children.0)?;
-        let own = |sponsor| marker_fingerprint(trust.view(), &self.salt, &tier.own(sponsor));
-        let mut held: Vec<_> = sponsors.iter().map(own).map_ok(|it| prefix(&it)).try_collect()?;
-        let is_held = |held: &[ShortId]| theirs.iter().all(|it| held.contains(it));
-        sponsors.retain(|it| self.open.overlaps(&tier.own(it)));
-        for sponsor in &sponsors {
-            if !is_held(&held) {
-                held.extend(self.earlier_fingerprints(trust.view(), &tier.own(sponsor), reads_left)?);
-            }
+        let (view, mut open) = (trust.view(), subtrees_below(&trust, peer, &children.0)?);
+        let held: Vec<_> =
+            open.iter().map(|it| ShortSum::of_span(view, &self.salt, &tier.own(it))).try_collect()?;
+        open.retain(|it| self.open.overlaps(&tier.own(it)));
+        if open.is_empty() {
+            return Ok(None);
         }
-        Ok(if is_held(&held) { Vec::new() } else { sponsors })
+        let is_same = self.fingerprints[&children].iter().all(|it| held.contains(it));
+        let spans = open.iter().filter(|_| !is_same).flat_map(|it| enrollments(tier, it));
+        let keys = spans
+            .map(|(_, span)| view.sum(&span, &Counts::default()))
+            .fold_ok(0, |sum, it| sum + it.count)?;
+        Ok(Some(Difference { children, open, keys, held }))
     }
 
-    /// The fingerprints that `span` has had here, one after each of its markers came. A peer that
-    /// has one of them is only behind. There are none if the markers are too many to read.
-    fn earlier_fingerprints(
+    fn lacked_keys(
         &self,
-        view: &View,
-        span: &Span,
+        host: &Host,
+        Difference { children, open, held, .. }: &Difference,
         reads_left: &mut usize,
-    ) -> store::Result<Vec<ShortId>> {
-        let count = view.sum(span, &Counts::default())?.count as usize;
-        if count > view.caps().named_keys.min(*reads_left) {
-            return Ok(Vec::new());
+    ) -> store::Result<Option<Vec<Key>>> {
+        let (tier, theirs, view) = (tier_of(*children), &self.fingerprints[children], host.view()?);
+        if theirs.iter().all(|it| held.contains(it)) {
+            return Ok(Some(Vec::new()));
         }
-        *reads_left -= count;
-        let mut markers = Vec::new();
-        for item in view.items(span, count)? {
-            let key = view.read(item.at)?.fact.subject();
-            let revoked_at = key.map(|key| view.revoked_at(&key)).transpose()?.flatten();
-            markers.push((revoked_at.max(Some(item.at)), item.id));
+        // An honest peer sends one for each chain, so it knows a chain that this device does not.
+        if theirs.len() > held.len() {
+            return Ok(None);
         }
-        let mut digest = Digest::default();
-        let with_next = |(_, id)| {
-            digest.insert(&id);
-            prefix(&digest.fingerprint(&self.salt))
-        };
-        Ok(markers.into_iter().sorted().map(with_next).collect())
+        let mut known = KnownSets::new(&view, &self.salt, held.clone());
+        open.iter().try_for_each(|sponsor| known.add_markers(&tier.own(sponsor), reads_left))?;
+        if let Some(keys) = known.lacked_keys(theirs) {
+            return Ok(Some(keys));
+        }
+        open.iter().try_for_each(|sponsor| known.add_keys(tier, sponsor, reads_left))?;
+        Ok(known.lacked_keys(theirs))
     }
 }

@@ -159,8 +159,58 @@ fn a_gate_that_is_only_ahead_of_a_root_refuses_nothing_and_one_that_is_also_behi
 }
 
 #[test]
-#[should_panic(expected = "it lacks nothing")] // Known issue: bug 12672.
 fn nor_does_one_that_is_ahead_of_a_root_with_hundreds_of_revoked_keys() {
     let answers = |side| answers_after_a_cut(300, 0, side);
     assert!(answers(Side::Dialer) && answers(Side::Listener), "it lacks nothing");
+}
+
+/// Where a stolen key's revocation of itself has come: ahead of 30 others that both hold, behind those, or not at all.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Came {
+    First,
+    Last,
+    Never,
+}
+
+/// Whether a gate still gives every other yes after a cut meeting with the root, who has enrolled the thief. The gate is
+/// also ahead by 60 of her keys.
+fn answers_beside_a_thief([at_root, at_gate]: [Came; 2], is_known: bool, side: Side) -> bool {
+    let net = Network::new();
+    let thief = net.enroll(&net.root, Role::Device);
+    let [both, ahead] = [30, 60].map(|count| revoked(&net, [&net.root; 2], Role::Device, count));
+    // These fill the announcement, so that the thief's revocation waits for its turn.
+    let others = revoked(&net, [&net.root; 2], Role::Device, 12);
+    let backlog = revoked(&net, [&net.teams[0][0]; 2], Role::Device, 200);
+    let facts = |came, is_known: bool| {
+        let own = |place| Vec::from_iter((came == place).then(|| net.revoke(&thief, &thief)));
+        let enrolled = Vec::from_iter(is_known.then(|| thief.enrollment()));
+        let known = [&enrolled[..], &both.1, &ahead.1, &others.1, &backlog.1].concat();
+        [known, own(Came::First), both.2.clone(), own(Came::Last), others.2.clone()]
+    };
+    let (root, gate) = (device(&net, &net.root, &[]), gate_with(&net, &facts(at_gate, is_known)[0]));
+    facts(at_root, true).iter().for_each(|some| give(&root, some));
+    let [_, news @ ..] = facts(at_gate, is_known);
+    give(&gate, &backlog.2);
+    // Most of them come too late for the gate to pass them on.
+    cut_with_news(FIRST_BYTES, &root, side, &gate, &[news.concat(), ahead.2].concat());
+    assert_eq!(is_revoked(&gate, &thief), at_gate != Came::Never);
+    assert_no_yes(&gate, &thief);
+    net.teams.iter().flatten().all(|member| says_yes(&gate, member))
+}
+
+#[test]
+fn a_thief_who_revokes_herself_stops_no_sibling_whichever_side_has_heard_of_that() {
+    use Came::{First, Last, Never};
+    for came in [[First, Never], [Never, First], [First, Last], [Last, First]] {
+        for side in [Side::Dialer, Side::Listener] {
+            assert!(answers_beside_a_thief(came, true, side), "{came:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "one stolen key stops them")] // Known issue: bug 12672.
+fn nor_does_one_of_whose_enrollment_the_gate_has_not_heard() {
+    let answers = |side| answers_beside_a_thief([Came::First, Came::Never], false, side);
+    assert!(answers(Side::Dialer) && answers(Side::Listener), "one stolen key stops them");
 }
