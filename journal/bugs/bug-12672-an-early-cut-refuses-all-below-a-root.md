@@ -1,6 +1,6 @@
 # Bug 12672: an early cut with a root refuses every key below her
 
-Status: open (stall). A meeting is cut in its first few KB, and the two devices differ in the revocations of keys that the peer has itself enrolled or revoked. The device can then refuse all the keys below the sponsor of those keys as `not_agreed`. For a root's keys that is all that depends on her. It takes a device that lacks such a revocation, has heard of them in another order, or holds over 256 under that sponsor. The next meeting with any witness ends the refusal.
+Status: open (stall). A meeting is cut in its first few KB, and the two devices differ in the revocations of keys that the peer has itself enrolled or revoked. The device can then refuse all the keys below the sponsor of those keys as `not_agreed`. For a root's keys that is all that depends on her. It takes a difference of two or more keys under one sponsor, or of one whose enrollment the device lacks. The next meeting with any witness ends the refusal.
 
 It was bred by the first message of [bug 7201](bug-7201-keys-below-a-carrier-that-are-not-named.md), whose record names it as a cost.
 
@@ -8,19 +8,31 @@ It was bred by the first message of [bug 7201](bug-7201-keys-below-a-carrier-tha
 
 **Cause.** A digest that differs does not show which side is ahead.
 
-**Narrowed.** The device now also compares the peer's digest with each that it has had itself, by adding its markers under that sponsor in the order in which they came (`meeting/transfer/own_revocations.rs`). A match shows that it holds all the peer's markers there, so it can give no wrong yes. Nothing changes on the wire, and no refusal is added. The same cuts on real daemons now refuse in 0 of 18.
+**Narrowed once.** The device also compares the peer's digest with each that it has had itself, by adding its markers under that sponsor in the order in which they came. A match shows that it holds all the peer's markers there. The same cuts on real daemons then refused in 0 of 18.
 
-**Cost.** After a cut that leaves a digest differing, the device reads up to 256 enrollments for that sponsor, and up to 4,096 in all. Other meetings read nothing more.
+That left a thief's case. A stolen key that the root had enrolled could revoke itself, and a device that lacked this one revocation after an early cut refused all the root's keys.
+
+**Narrowed again.** Outside its own subtree a stolen key can add only one marker, its own. So the device now works out a difference of one key (`meeting/transfer/short_sum.rs`). The eight bytes of the short digest are no longer a hash of the sum, but four of its 16-bit numbers, which the meeting's salt chooses. Such digests can be subtracted. The device accepts any set that it has had, with one marker more or less, for each key that it knows the sponsor to have enrolled. If that key is not revoked here, it is refused as if the peer had named it. No other key is. A set that is recognised also settles the account's digest for that sponsor, so the limit of 256 revoked keys is gone.
+
+**The chance of a wrong match.** The device tries at most about 2^12 sets with 2^13 steps, against 64 bits. That is 2^-39 at the worst, and about 2^-52 for 20 revoked keys among 200. Only a sponsor's own thief can choose many markers there, and she does not know beforehand which 4 of the 1,024 numbers will count. The salt comes from the handshake, so both sides contribute to it.
+
+**Cost.** No byte is added, and no refusal. After a cut that leaves a digest differing, the device reads up to 4,096 enrollments in all, for the smallest sponsors first. If the reads run out before a match, it refuses all that sponsor's keys. Other meetings read nothing more.
 
 **What is left.**
 
-- The device is ahead, but got a revocation that the peer lacks before one that the peer has. That can also happen within the meeting, if the peer stores only some of what the device pushes before it takes its digest. Trying every subset would take too long.
-- The sponsor has over 256 revoked keys of that tier. The digests of an account are compared as before too.
-- The device is behind. It cannot tell which of the sponsor's keys is revoked, so it refuses them all. A stolen key that the root has enrolled can bring that about once, by revoking itself, if the root's next meeting with the device is cut early. That stops answers outside the thief's subtree until the next meeting.
+- The device lacks the enrollment of the one key. It cannot try a key that it does not know. So a stolen key can still stop answers outside its subtree once, until the next meeting: if it revokes itself, the root hears of that before the device hears of its enrollment, and their meeting is cut early.
+- The two differ by two or more keys, apart from the latest that only the device has. One of those can be a thief's. Any digest of a fixed size has such an edge.
+- The differing sponsors have more keys than the reads cover.
+- The sponsor has only the account's digest, which release 0.3.0 has fixed as a hash. That is so if the peer runs that release, or has revoked no key there itself, and the sponsor's revoked keys do not fit 256 names. That digest also refuses for as long as the meeting runs and the marker has not crossed.
+
+These options were weighed by reading:
 
 | option | why not |
 | --- | --- |
-| Refuse only if the peer counts more markers | By reading. A device that is ahead by two and behind by one would give a wrong yes |
-| Send no digest for a root's own keys | By reading. It reopens bug 7201 for the revocations that matter most |
+| Refuse only if the peer counts more markers | A device that is ahead by two and behind by one would give a wrong yes |
+| Send no digest for a root's own keys | It reopens bug 7201 for the revocations that matter most |
+| Leave the keys that have revoked themselves out of the digest | It needs a further sum in the index. And the two sides can hold different revocations of one key, and would then differ |
+| Add the first cell of a sketch, in 12 bytes | That would show an unknown key too. But a stolen sponsor can forge the cell, and so hide the revocation of a key below her |
+| Keep the hash, and try each set with each key | Up to 2^25 hashes of 2 KB after one cut |
 
-**Tests.** The last two in `thieves/witnesses/cut_short_at_once.rs`, of which the second is marked.
+**Tests.** The last four in `thieves/witnesses/cut_short_at_once.rs`. The one with hundreds of revoked keys has lost its mark, and the one with an unknown enrollment is marked.
