@@ -8,6 +8,10 @@ Status: open (wrong yes). **A removal that only a device with too many teams to 
 
 **Tried.** The wait has ended the cases in which no further witness is met, or only another phone. No refusal can end the rest, short of one that only the same peer can lift. A lost depot or one lying tablet would then silence a phone for good. Moving those heads needs a list without a bound, which a thief could make as long as she likes.
 
+**A failed attempt** ([patch](bug-12400-only-the-same-peer-ends-the-wait.patch)) has since confirmed the first half. Only the same peer, or a period, ended the wait. That passes the marked test. But a stolen tablet that listed nothing then stopped the phone's answers about other regions, even after a meeting with a whole depot. And in an existing test the phone kept refusing after another depot had brought it the very removal. By reading, the rule is no better if it holds only for a peer above the subtree: one thief's flood cuts the list of a root's depot of release 0.3.0 in honest teams.
+
+These are the two histories. In one, an honest depot holds a removal in a subtree that it cannot list. In the other, a stolen tablet holds none and says that its list is cut there. The phone then meets the same whole witness, and has heard the same bytes in both. If it answers, it is wrong in the first. If it refuses, one stolen key stops any region in the second. That shows only that the phone cannot fix this alone. A depot of a later release could send more.
+
 A third way was weighed, and not built. The phone's pages show the depot which teams the phone knows, and the depot could name its own heads of just those. That is bounded by the phone's list. But it helps only where a depot of this release is cut and the phone is not, although both walk alike and the samples cut the phone's list too. The case that was seen on real daemons has a depot of release 0.3.0, which no new message reaches.
 
 **Test.** `the_removal_counts_even_if_the_next_whole_witness_lacks_it` is marked.

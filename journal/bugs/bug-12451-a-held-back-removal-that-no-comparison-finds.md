@@ -8,6 +8,10 @@ Status: open (wrong yes). **A removal that a very large full subtree had no room
 
 **Not fixed.** Waiting in all of a subtree whose list was cut would rest on the peer's word, so any stolen tablet could stop that region after its raise. Comparing in pages would find it, at a cost that a thief could cause in every meeting.
 
-Two more ways were weighed later, by reading, and neither was built. The device could wait wherever its *own* heads are more than it compares. That rests on no report, but any stolen tablet that merely differs there starts the wait. Or the two could compare 3,072 heads, which is more than a network of 2,500 teams has. That only moves the bound, and lets a thief add 16 KB to each meeting. [The search for keys](../decisions/searching-for-keys.md) does not carry over, since a roster does not prove that others are missing.
+**A failed attempt** ([patch](bug-12451-wait-where-both-lists-are-cut.patch)). The device waited in the whole subtree if the peer's list was cut and its *own* was too. That passes the marked test. But a tablet of another region that held nothing back then stopped all 1,100 teams after the raise, where today it stops none. A stolen one would never come back to end the wait, so one key would stop another region for a period.
+
+No rule at the receiver can do better with these messages. In one history an honest peer holds a removal beyond its 1,024 names. In the other a stolen tablet holds none, and sends the same names. The same holds for a peer of release 0.3.0 and its sample. So a fix needs the peer to show more, and that release cannot.
+
+The two could also compare 3,072 heads, which is more than a network of 2,500 teams has. That only moves the bound, and lets a thief add 16 KB to each meeting. [The search for keys](../decisions/searching-for-keys.md) does not carry over, since a roster does not prove that others are missing.
 
 **Test.** `nor_do_more_heads_than_are_compared` in `meetings/same_facts/no_room/held_heads.rs` is marked.
