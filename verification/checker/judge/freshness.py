@@ -13,6 +13,8 @@ STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up f
 CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
 # No meeting need end these refusals. `reasons.py` judges whether each is true.
 JUDGED_BY_REASON = "revocation_declined", "no_room", "fact_awaited", "facts_missed"
+# The most revoked keys that a carrier's account names.
+NAMED_KEYS = 256
 
 
 def privileged(call):
@@ -173,7 +175,7 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
     """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met.
-    A digest does not tell it from its siblings, so it is enough that the two may differ in the revocations of those.
+    A digest tells it from its siblings only if the two differ by one known key, so it is enough that they may differ by more.
     A device that is to sign asks about its own key."""
     catalog, named = history.catalog, call.staleness.get("subtree")
     asked = history.keys[call.run.device] if call.op in ("enrollments", "rosters") else call.args.get("key")
@@ -193,8 +195,13 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
         alike, sides = siblings(catalog, named, history.keys[visit.peer.device]), (visit.peer, call.run)
         surely = [run.least_trust(visit.start - history.skew) for run in sides]
         unshared = (key for key in alike if not all(held.revoked(key) and all(map(held.holds, catalog.enrollments[key])) for held in surely))
+        differing = [key for key in unshared if any(may_know_revoked(history, run, key, end) for run in sides)]
         has_digest = any(may_know_revoked(history, visit.peer, key, end) for key in alike)
-        return has_digest and any(may_know_revoked(history, run, key, end) for key in unshared for run in sides)
+        is_unknown = any(not surely[1].holds(id) for key in differing for id in catalog.enrollments[key])
+        # The digest of an account never tells which key. It is sent only beyond so many revoked keys.
+        has_account = sum(may_know_revoked(history, visit.peer, key, end) for key in catalog.enrollments) > NAMED_KEYS
+        markers = {(key, catalog.body(id)["role"]) for key in differing for id in catalog.enrollments[key]}
+        return has_digest and len(markers) > (0 if is_unknown or has_account else 1)
 
     return any(map(may_have_called, call.run.visits))
 

@@ -1,4 +1,4 @@
-"""A cut meeting explains a refusal only about a key that the peer is above, and that it may have held revoked, or a sibling of it."""
+"""A cut meeting explains a refusal only about a key that the peer is above, and that it may have held revoked, or a sibling of two such keys."""
 import unittest
 
 from .. import contract
@@ -20,9 +20,9 @@ class CalledRevoked(Limits):
             self.link(device)
         self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
         self.time += 1
-        self.hand_in(self.said("the holder", carrier), "rt")
-        if self.said("b holds it too", False):
-            self.hand_in("b", "rt")
+        self.hand_in(self.said("the holder", carrier), *self.said("the revocations", ("rt",)))
+        if shared := self.said("b holds these too", ()):
+            self.hand_in("b", *shared)
             self.time += 1
         if outcome := self.said("the meeting", CUT):
             self.call("b", "meetings", outcome, address=carrier)
@@ -61,18 +61,19 @@ class DiesUnlisted(Limits):
 
 class Signs(Limits):
     DEVICES = "abt"
+    KIT = [*Limits.KIT, revocation("rf", "A", "F")]
 
     def chapters(self):
         return (self.cut,)
 
     def cut(self):
-        """t has agreed with b. Then it meets its sponsor a, which holds the revocation of t's sibling C."""
+        """t has agreed with b. Then it meets its sponsor a, which holds the revocations of t's siblings C and F."""
         for device in self.DEVICES:
             self.start(device, *FIRST)
             self.link(device)
         self.call("t", "meetings", {**COMPLETE, "witnessed": True}, address="b")
         self.time += 1
-        self.hand_in("a", *self.said("a holds", ["rc"]))
+        self.hand_in("a", *self.said("a holds", ["rc", "rf"]))
         self.call("t", "meetings", self.said("the meeting", CUT), address=self.said("the peer", "a"))
         self.time += 1
         op, args = self.said("the request", ("rosters", {"team": "t", "members": []}))
@@ -92,10 +93,18 @@ class Refusals(unittest.TestCase):
         for key in "TK":
             self.assertTrue(self.is_explained({"asked": key}), key)
 
-    def test_so_may_a_sibling_of_that_key_but_only_after_the_same_cut(self):
-        sibling = {"it names": "C", "asked": "C"}
+    def test_so_may_a_sibling_of_two_such_keys_but_only_after_the_same_cut(self) -> None:
+        sibling = {"it names": "F", "asked": "F", "the revocations": ("rt", "rc")}
         self.assertTrue(self.is_explained(sibling))
-        for lies in {"the meeting": COMPLETE}, {"the holder": "d"}, {"it agrees with d again": True}, {"it names": "K", "asked": "K"}, {"b holds it too": True}:
+        for lies in (
+            {"the meeting": COMPLETE},
+            {"the holder": "d"},
+            {"it agrees with d again": True},
+            {"it names": "K", "asked": "K"},
+            {"b holds these too": ("rt", "rc")},
+            {"b holds these too": ("rc",)},
+            {"the revocations": ("rt",)},
+        ):
             self.assertFalse(self.is_explained(sibling | lies), lies)
 
     def test_nothing_else_is(self):
@@ -129,5 +138,5 @@ class Refusals(unittest.TestCase):
 
         for lies in {}, {"the request": ("enrollments", {"consent": {"key": "S"}})}:
             self.assertTrue(is_explained(lies), lies)
-        for lies in {"it names": "C"}, {"a holds": []}, {"the meeting": COMPLETE}, {"the peer": "b"}, {"the request": ("roster", {"team": "t"})}:
+        for lies in {"it names": "C"}, {"a holds": []}, {"a holds": ["rc"]}, {"the meeting": COMPLETE}, {"the peer": "b"}, {"the request": ("roster", {"team": "t"})}:
             self.assertFalse(is_explained(lies), lies)
