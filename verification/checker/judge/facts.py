@@ -105,6 +105,9 @@ def may_be_unkept(history, call, id):
     if not history.keeps.get(call.run.device) or id in history.catalog.revoked_by:
         return False
     lacks_signer = call.run.on_damage or not all(map(call.run.least_trust(call.start).holds, history.catalog.names(id)))
+    if call.run.compacted_at <= call.end:  # That drops the enrollment if it is cut off.
+        above_signer = (key for via in history.catalog.names(id) for key in history.catalog.chain(via))
+        lacks_signer = lacks_signer or any(map(call.run.most_trust(call.end).revoked, above_signer))
     return lacks_signer or not history.keeps_fact(call.run.device, id)
 
 

@@ -2,7 +2,7 @@
 import unittest
 
 from ..contract.full_members import BESIDE_A_FULL_MEMBER
-from ..contract.lines import AS_WHOLE, CONVERGES, HONEST, LOCAL, SAME
+from ..contract.lines import AS_WHOLE, CONVERGES, HONEST, KEPT, LOCAL, SAME
 from ..judge import ending
 from ..judge.findings import Findings
 from ..judge.history import History
@@ -125,6 +125,22 @@ class PartialWitness(Script):
             self.follow(device)
 
 
+class Compacted(Script):
+    """`b` keeps G's scope, and is handed G's subkey after a compaction. G is cut off."""
+
+    KIT, DEVICES = [*FullMember.KIT, enrollment("es", "G", "eg", "S", "subkey", "n/f"), revocation("rg", "F", "G")], "b"
+
+    def chapters(self):
+        return (self.handing_in,)
+
+    def handing_in(self):
+        self.events[0]["keeps"] = {"b": ["n"]}
+        self.start("b", *FIRST, "ef", "eg", *self.said("it holds", ["rf"]))
+        if self.said("it compacts", True):
+            self.call("b", "compaction", {"dropped_facts": 1})
+        self.call("b", "facts", {"results": [{"id": "es", "result": "refused", "code": "not_kept"}]}, facts=["#es"])
+
+
 def complaints_at_the_end(lies):
     history, findings = History([Stranded(lies).events], skew=0.001), Findings()
     part, whole = (history.runs_of[device][-1].most_trust() for device in "ba")
@@ -176,3 +192,8 @@ class Partial(unittest.TestCase):
             self.assertNotIn(LOCAL, violations(PartialWitness, lies), lies)
         for lies in finished, {"a keeps": []}, {"b keeps": ["t"]}:
             self.assertIn(LOCAL, violations(PartialWitness, lies), lies)
+
+    def test_it_may_decline_a_fact_only_if_a_compaction_can_have_dropped_its_signers_enrollment(self):
+        self.assertNotIn(KEPT, violations(Compacted, {}))
+        for lies in {"it compacts": False}, {"it holds": []}, {"it holds": ["rg"]}:
+            self.assertIn(KEPT, violations(Compacted, lies), lies)
