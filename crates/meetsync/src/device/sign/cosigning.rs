@@ -55,9 +55,12 @@ impl Device {
     }
 
     /// The same plan, for an enrollment that names `guardian`, if there is one. A key can have different guardians
-    /// under each sponsor, and a cosignature counts only together with those of guardians in the same set.
+    /// under each sponsor, and a cosignature counts only together with those of guardians in the same set. A plan
+    /// of this device's own also moves to such an enrollment once a compaction has dropped the one that it names.
     pub fn plan_for_guardian(&self, plan: RevocationPlan, guardian: &Key) -> Result<RevocationPlan, Error> {
-        if plan.guardians.keys.contains(guardian) {
+        let is_dropped =
+            plan.author == self.key() && self.trust()?.grant(&plan.enrollment, &plan.key)?.is_none();
+        if plan.guardians.keys.contains(guardian) && !is_dropped {
             return Ok(plan);
         }
         let Some(grant) = self.grant_guarded_by(&plan.key, guardian)? else { return Ok(plan) };

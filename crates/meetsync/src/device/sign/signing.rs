@@ -292,9 +292,13 @@ impl Device {
     ) -> Result<(Fact, Option<Fact>), Error> {
         let (trust, key) = (self.trust()?, plan.key);
         let charter = self.charter().as_charter().ok_or(CallerError::BadCharter)?;
-        let planned = trust.grant(&plan.enrollment, &key)?.ok_or(CallerError::UnknownKey(key))?;
         // A cosignature names no enrollment, so the true guardians can revoke even if the plan chose a thief's decoy
-        // enrollment.
+        // enrollment, or one that a compaction has dropped since.
+        let planned = match trust.grant(&plan.enrollment, &key)? {
+            Some(planned) => planned,
+            None => trust.all_grants(&key)?.next().ok_or(CallerError::UnknownKey(key))??,
+        };
+        let planned_id = planned.id;
         let signers: Vec<Key> = cosignatures.iter().map(|cosignature| cosignature.signer).collect();
         let suffices = |grant: &Grant| {
             cosignatures_needed(grant, &self.key()).is_some_and(|needed| {
@@ -303,7 +307,7 @@ impl Device {
         };
         let mut grants = [Ok(planned)].into_iter().chain(trust.all_grants(&key)?);
         let basis = grants.find(|grant| grant.as_ref().map_or(true, suffices)).transpose()?;
-        let ancestry = trust.ancestry(&basis.map_or(plan.enrollment, |grant| grant.id))?;
+        let ancestry = trust.ancestry(&basis.map_or(planned_id, |grant| grant.id))?;
         let body = Revocation::by(self.key(), key, charter, &ancestry, cosignatures);
         let author =
             Author { signer: &*self.0.identity.signer, network: self.network(), via: self.network() };

@@ -166,6 +166,31 @@ fn only_a_guardians_answer_to_a_true_plan_is_genuine() {
     assert!(!is_genuine(&meetsync::RevocationPlan { cosignatures_needed: 0, ..plan }, real));
 }
 
+/// Bug 13311.
+#[test]
+fn a_cosignature_outlives_the_enrollment_that_its_plan_names() {
+    let [root, ..] = roots();
+    let [cora, omar] = ["cora", "omar"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let guardians = Guardians::new(["sam", "ana"].map(key), 2);
+    let [first, second] =
+        [&cora, &omar].map(|by| by.enroll_guarded("al", Role::Device, "n", guardians.clone()));
+    let [sam, ana] = ["sam", "ana"].map(|name| {
+        let history = [cora.enrollment(), first.enrollment(), omar.enrollment(), second.enrollment()];
+        Phone::of(&root.enroll(name, Role::Device, "n")).holding(&history)
+    });
+    let plan = sam.plan_revocation(first.key()).unwrap();
+    let cosignature = ana.cosign(&plan).unwrap();
+    let sam = sam.holding(&[root.revoke(&cora)]);
+    sam.compact(&mut |_, _| {}).unwrap();
+
+    let moved = sam.plan_for_guardian(plan.clone(), &ana.key()).unwrap();
+    assert_eq!([plan.enrollment, moved.enrollment], [&first, &second].map(|it| it.enrollment().id()));
+    assert!(sam.is_genuine(&meetsync::ticket::Cosigned { plan: moved, cosignature }).unwrap());
+    assert!(matches!(sam.revoke(&plan, Vec::new()), Err(Error::Caller(CallerError::Refused(_)))));
+    sam.revoke(&plan, vec![cosignature]).unwrap();
+    assert_eq!(sam.standing(first.key()), Standing::Revoked);
+}
+
 #[test]
 fn a_revocation_is_dated_after_the_last_however_many_others_came_between() {
     let net = Network::new();
