@@ -82,7 +82,8 @@ pub enum Event {
     /// The device answers the privileged requests whose grounds it has agreed on.
     ///
     /// This event, or `Stale`, also comes again when [`Device::must_disconnect`] may have changed with no other event:
-    /// the disk has declined a revocation, or the device has caught up.
+    /// the disk has declined a revocation, or the device has caught up. It is also the sign that the store answers again
+    /// after `Damaged`.
     Fresh {
         /// How long that lasts without another meeting.
         for_seconds: u64,
@@ -222,7 +223,9 @@ impl Watcher {
         events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
         let agreements = self.device.0.agreements.lock().clone();
         let beside_log = (trust.lacked_keys_hash(), self.device.ends_unknown_keys(&agreements, &trust)?);
-        if std::mem::replace(&mut self.reported.beside_log, beside_log) != beside_log {
+        // A store that was repaired earlier also reports damage while it has yet to take a revocation. No rewrite ends that.
+        let was_damaged = std::mem::take(&mut self.reported.damaged);
+        if std::mem::replace(&mut self.reported.beside_log, beside_log) != beside_log || was_damaged {
             self.reported.staleness = None;
         }
         if !is_behind || freshness.is_err() {

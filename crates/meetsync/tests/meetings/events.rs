@@ -7,7 +7,8 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{CallerError, Device, Error, Event, Platform, Settings, Staleness, Watcher};
-use meetsync_testkit::network::{give, settings};
+use meetsync_admin::DeviceExt;
+use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Network};
 
 fn drain(watcher: &mut Watcher) -> Vec<Event> {
@@ -133,6 +134,43 @@ fn damage_and_its_mending_are_events() {
     assert_eq!(drain(&mut watcher), []);
     while device.maintain().unwrap() {}
     assert_eq!(drain(&mut watcher), [Event::Mended, Event::Stale { why: Staleness::NotCaughtUp }]);
+}
+
+/// Bug 13312. After a repair, the store counts as damaged while it is offered a revocation that it has failed to take.
+#[test]
+fn damage_that_ends_without_a_rewrite_does_not_hide_the_next() {
+    let net = Network::new();
+    let damage = |device: &Device, disk: &FaultyDisk| {
+        for name in disk.list().unwrap().iter().filter(|name| name.contains("facts")) {
+            disk.corrupt(name, |log| log.iter_mut().skip(5000).take(1).for_each(|byte| *byte ^= 1));
+        }
+        assert!(device.audit(&mut |_, _| {}).is_err());
+    };
+    let poll_after = |reads: usize| {
+        let disk = FaultyDisk::default();
+        let platform = Platform { disk: Arc::new(disk.clone()), ..net.platform() };
+        let settings = Settings { flush_after_facts: 20, ..settings() };
+        let device = Device::found(platform, net.root.identity(), settings).unwrap();
+        give(&device, &net.enrollments());
+        damage(&device, &disk);
+        maintain(&device);
+        let (mut watcher, (sender, receiver)) = (device.watch(), std::sync::mpsc::channel());
+        drain(&mut watcher);
+        device.release_memory().unwrap();
+        disk.make_read_only();
+        disk.after_reads(reads, move || sender.send((drain(&mut watcher), watcher)).unwrap());
+        drop(device.add_facts(&[net.revoke(&net.teams[20][0], &net.teams[20][4])]));
+        let (events, watcher) = receiver.try_recv().expect("no poll during the call has seen damage");
+        matches!(events[..], [.., Event::Damaged { .. }]).then_some((device, disk, watcher))
+    };
+    let (device, disk, mut watcher) = (0..).find_map(poll_after).unwrap();
+    disk.let_writes_succeed();
+    maintain(&device);
+    let events = drain(&mut watcher);
+    assert!(!events.contains(&Event::Mended));
+    assert!(matches!(events[..], [.., Event::Stale { .. }]), "{events:?}");
+    damage(&device, &disk);
+    assert!(matches!(drain(&mut watcher)[..], [Event::Damaged { .. }]));
 }
 
 #[test]
