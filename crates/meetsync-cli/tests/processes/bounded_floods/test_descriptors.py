@@ -9,6 +9,7 @@ import subprocess
 import time
 import unittest
 
+from known_issues import known_issue
 from support import GIVE_UP_SECONDS, ProcessTest, private_mib
 
 HARD = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -75,6 +76,21 @@ class ManyConnections(ProcessTest):
 
     def test_control_every_connection_is_answered(self):
         self.assert_every_connection_is_answered(900)
+
+    def assert_a_question_passes_event_streams(self, count: int) -> None:
+        self.crowd(count, hard=1024)
+        for connection in self.connections:
+            connection.request("GET", "/v1/events")
+            self.assertEqual(connection.getresponse().status, 200)
+        done = self.depot.run("authorized-keys", "--team", "north", self.root.ok("key")["ssh"])
+        self.assertIn("denied: the key is trusted", done.stderr, "sshd's question got no answer")
+
+    @known_issue(13313, "sshd's question got no answer")
+    def test_a_question_passes_event_streams_where_the_limit_cannot_be_raised(self) -> None:
+        self.assert_a_question_passes_event_streams(512)
+
+    def test_control_a_question_passes_event_streams(self) -> None:
+        self.assert_a_question_passes_event_streams(500)
 
     def test_a_connection_takes_little_memory(self):
         self.depot = self.founder().serve()
