@@ -12,4 +12,4 @@ One bit flipped in a depot's log, and an import with a removal was the first to 
 
 **Test.** `library/store/faults/dropped_removals.rs` fails the nth disk call of an import and of a meeting, for every n. Without the fix it got a yes in an import, and in a meeting that the device dialed.
 
-**Cost.** After such an error all teams are refused, until the import is repeated or that peer is met again, and for one period at most. That includes an import during a repair, even if it had nothing new.
+**Cost.** After such an error all teams are refused, until the import is repeated or that peer is met again, and for one period at most. That includes an import during a repair. Since [bug 13310](bug-13310-a-retry-in-another-batch.md), its facts may also come in other batches.

@@ -132,8 +132,13 @@ impl Ledger {
         if declined.clone().next().is_none() {
             self.note_imported(hash);
         } else if are_awaited {
-            let anywhere = Subtree::default();
-            self.note_dropped(declined.map(|fact| (fact, &anywhere)).collect(), Cause::Import(hash()));
+            let (anywhere, cause) = (Subtree::default(), Cause::Import(hash()));
+            self.note_dropped(declined.clone().map(|fact| (fact, &anywhere)).collect(), cause);
+            self.list_missed(cause, declined);
+        }
+        if let Ok(intakes) = &intakes {
+            let outcomes = checked.iter().zip(intakes);
+            self.review_missed(outcomes.filter_map(|(fact, intake)| Some((fact.as_deref().ok()?, intake))));
         }
         let is_acknowledged = is_kept && !are_own && checked.iter().all(|fact| fact.is_ok());
         intakes.or_else(

@@ -12,6 +12,8 @@
 //! causes that cannot be written to the file go into the name of an empty file, the **marker**, which is made in
 //! advance.
 
+mod retried;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +45,7 @@ pub(crate) enum Cause {
     /// This peer was told that the disk is full, or the disk has failed at its facts. A later meeting that brings all its facts ends that.
     HeldBackBy(Key),
     /// The disk has declined rosters or admins of an import that cannot be awaited by name. This is a hash of the ids in
-    /// that batch, and importing the same batch again ends it.
+    /// that batch, and importing the same batch again ends it. So does [the arrival of each of those facts](retried).
     Import(FactId),
     /// Nothing says what is missing, or who has it.
     #[default]
@@ -87,6 +89,9 @@ struct Wait {
     /// The uptime at which it last arose, or zero if that was before the start.
     #[serde(skip)]
     arose_at: Duration,
+    /// The rosters and admins of a failed import that have not come since. It is empty if they are not known.
+    #[serde(skip)]
+    missed: Vec<FactId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -94,6 +99,38 @@ struct Waits {
     all: Vec<Wait>,
     /// The uptime up to which the time is counted.
     as_of: Duration,
+    /// The file then leaves out the missed facts, since the reserve is for revocations.
+    #[serde(skip)]
+    is_low_on_space: bool,
+}
+
+/// The file.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    network: NetworkId,
+    waits: Waits,
+    /// The missed facts of each wait, in order, or no lists at all. Release 0.3.0 skips this field.
+    missed: Vec<Vec<FactId>>,
+}
+
+impl Note {
+    fn write(disk: &dyn Disk, network: NetworkId, waits: &Waits) -> Result<()> {
+        let write = |missed| write_note(disk, FILE, &Self { network, waits: waits.clone(), missed });
+        if waits.is_low_on_space || waits.all.iter().all(|wait| wait.missed.is_empty()) {
+            return write(Vec::new());
+        }
+        // The lists must not cost a cause its place on a disk that has room for less.
+        write(waits.all.iter().map(|wait| wait.missed.clone()).collect()).or_else(|_| write(Vec::new()))
+    }
+
+    /// `None` if the file is missing or damaged.
+    fn read(disk: &dyn Disk) -> Option<(NetworkId, Waits)> {
+        // The zero is an empty list, for the field that release 0.3.0 has not written.
+        let bytes = [files::read_whole(disk, FILE).ok()?, vec![0]].concat();
+        let Self { network, mut waits, missed } = postcard::from_bytes(&bytes).ok()?;
+        waits.all.iter_mut().zip(missed).for_each(|(wait, missed)| wait.missed = missed);
+        Some((network, waits))
+    }
 }
 
 pub(super) struct Gap {
@@ -134,7 +171,7 @@ impl Gap {
             }
             marked.extend(markers.iter().filter_map(|name| causes_in(name)).flatten());
             markers_of_each.push(markers);
-            match has_file.then(|| files::read_note::<(NetworkId, Waits)>(&**disk, FILE)) {
+            match has_file.then(|| Note::read(&**disk)) {
                 Some(Some((of, waits))) => copies.extend((of == network).then_some(waits)),
                 Some(None) => has_unreadable = true,
                 None => {}
@@ -150,7 +187,7 @@ impl Gap {
         let others = copies.flat_map(|copy| copy.all).map(|wait| Wait { is_counting: false, ..wait });
         let all =
             marked.into_iter().map(|cause| Wait::new(cause, Duration::ZERO)).chain(first.all).chain(others);
-        let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), as_of: first.as_of };
+        let waits = Waits { all: all.unique_by(|wait| wait.cause).collect(), ..first };
         // A folder that was made anew, or put back from a backup, must learn what the other one knows.
         let has_any_wait = !(waits.all.is_empty() && uncompared.is_empty());
         let is_unsaved = has_any_wait && !markers_of_each.iter().all_equal();
@@ -163,13 +200,12 @@ impl Gap {
     pub fn open(&self, cause: Cause) {
         let (_turn, before) = (self.started.lock(), self.waits());
         let alike = before.all.iter().filter(|wait| wait.cause.is_import() == cause.is_import()).count();
-        // Each part of an import is a cause, so there are places for as many large imports as for peers.
-        let most = if cause.is_import() { self.most_causes.saturating_pow(2) } else { self.most_causes };
+        let most = if cause.is_import() { self.most_imports() } else { self.most_causes };
         let has_place = before.has(cause) || alike < most;
         let cause = if has_place { cause } else { Cause::Unnamed };
         let mut waits = Waits::clone(&before);
-        waits.all.retain(|wait| wait.cause != cause);
-        waits.all.push(Wait::new(cause, self.clock.uptime()));
+        let missed = waits.all.extract_if(.., |old| old.cause == cause).flat_map(|old| old.missed).collect();
+        waits.all.push(Wait { missed, ..Wait::new(cause, self.clock.uptime()) });
         // Each acknowledgement of a meeting says the same, and need not cost a write.
         if before.all.iter().any(|old| old.cause == cause && old.waited.is_zero() && !old.is_counting) {
             *self.waits.lock() = Arc::new(waits);
@@ -177,6 +213,12 @@ impl Gap {
             tracing::warn!(?cause, "it may lack rosters that it cannot name");
             self.save(waits);
         }
+    }
+
+    /// Each part of an import is a cause, so there are places for as many large imports as for peers. This also bounds
+    /// the missed facts of all waits together.
+    fn most_imports(&self) -> usize {
+        self.most_causes.saturating_pow(2)
     }
 
     /// Has the gap open for these `causes` if the device restarts before the next call. They stand for names that it knows
@@ -206,7 +248,8 @@ impl Gap {
         }
     }
 
-    fn review(&self, has_room: bool, period: Duration) {
+    fn review(&self, is_low_on_space: bool, has_lost_past: bool, period: Duration) {
+        let has_room = !is_low_on_space && !has_lost_past;
         let (mut started, before, now) = (self.started.lock(), self.waits(), self.clock.uptime());
         let passed = least_time_since(before.as_of, *started, now);
         let is_due = started.take().is_some() || passed >= period / SAVES_PER_PERIOD;
@@ -219,7 +262,7 @@ impl Gap {
             all.len() < before.all.len() || before.all.iter().any(|wait| wait.is_counting != has_room);
         // An uptime of an earlier boot would be taken off the time that is waited in this one.
         if has_changed || (is_due && has_room && !all.is_empty()) {
-            self.save(Waits { all, as_of: now });
+            self.save(Waits { all, as_of: now, is_low_on_space });
         }
     }
 
@@ -255,13 +298,12 @@ impl Gap {
     fn write(&self, disk: &dyn Disk, waits: &Waits) -> Result<()> {
         let written = match waits.all[..] {
             [] => files::remove_if_there(disk, FILE),
-            _ => write_note(disk, FILE, &(self.network, waits)),
+            _ => Note::write(disk, self.network, waits),
         };
         let mut unsaved = self.for_next_start.lock().clone();
         unsaved.extend(self.uncompared.lock().iter());
         if written.is_err() {
-            let saved =
-                files::read_note::<(NetworkId, Waits)>(disk, FILE).filter(|(of, _)| *of == self.network);
+            let saved = Note::read(disk).filter(|(of, _)| *of == self.network);
             let is_saved = |wait: &&Wait| saved.as_ref().is_some_and(|(_, saved)| saved.covers(wait));
             unsaved.extend(waits.all.iter().filter(|wait| !is_saved(wait)).map(|wait| wait.cause));
         }
@@ -336,7 +378,7 @@ fn markers(disk: &dyn Disk) -> Result<Vec<String>> {
 
 impl Wait {
     fn new(cause: Cause, arose_at: Duration) -> Self {
-        Self { cause, waited: Duration::ZERO, is_counting: false, arose_at }
+        Self { cause, waited: Duration::ZERO, is_counting: false, arose_at, missed: Vec::new() }
     }
 }
 
@@ -450,10 +492,11 @@ impl Ledger {
         self.gap.close(|_| true);
     }
 
-    /// Ends the causes that have had room for `period`. The time runs only while a peer could bring what is missing.
+    /// Ends the causes whose facts have come, or that have had room for `period`. The time runs only while a peer could bring what is missing.
     pub(super) fn review_gap(&self, period: Duration) {
+        self.review_missed(std::iter::empty());
         if !self.gap.waits().all.is_empty() {
-            self.gap.review(!self.store().is_low_on_space() && !self.has_lost_past(), period);
+            self.gap.review(self.store().is_low_on_space(), self.has_lost_past(), period);
         }
     }
 }

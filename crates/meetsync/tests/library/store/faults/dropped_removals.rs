@@ -1,11 +1,14 @@
 //! Whichever call of its disks fails, a removal that a device was given is stored, or stops its answers.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Error, Platform, Side, Staleness};
+use meetsync::{Device, DiskError, Error, Platform, Side, Staleness};
+use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::{Failing, Image, Sweep, sweep};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
+
+use crate::support::tamper::{flip_bit, locate};
 
 const ALL: [Failing; 3] = [Failing::OneCall, Failing::Reads, Failing::Writes];
 
@@ -100,6 +103,56 @@ fn in_an_import() {
         });
         assert!(runs > 0, "{failing:?}");
     }
+}
+
+/// Bug 13310.
+#[test]
+fn the_facts_of_a_failed_import_may_come_again_in_any_way() {
+    let stage = &Stage::new(true);
+    let (net, [deputy, removal]) = (&stage.net, [0, 1].map(|at| &stage.removal[at..=at]));
+    let other = [net.roster(&net.teams[2][0], 1, &[])];
+    let mut gaps = 0;
+    for (failing, way) in itertools::iproduct!([Failing::OneCall, Failing::Reads], 0..4) {
+        sweep(failing, |run| {
+            let depot = stage.depot(run);
+            let device = depot.start();
+            drop(run.during(|| device.add_facts(&stage.removal)));
+            let (mut device, _) = depot.restart_and_ask(device);
+            let answer = stage.allows(&device);
+            gaps += usize::from(matches!(answer, Err(Error::Stale(Staleness::FactsMissed { .. }))));
+            match way {
+                0 => give(&device, &[removal, &other, deputy].concat()),
+                1 => drop(meet(&device, &net.device(&net.teams[21][4], &stage.removal))),
+                _ => {
+                    let [first, second] = if way == 2 { [deputy, removal] } else { [removal, deputy] };
+                    device.add_facts(first).unwrap();
+                    let is_allowed;
+                    (device, is_allowed) = depot.restart_and_ask(device);
+                    assert!(!is_allowed, "{run}: half of the batch has ended the refusal");
+                    give(&device, second);
+                }
+            }
+            depot.assert_denies(&device);
+        });
+    }
+    assert!(gaps > 0);
+}
+
+/// Bug 13310.
+#[test]
+fn an_import_of_nothing_new_during_a_repair_stops_no_team() {
+    let net = Network::new();
+    let (disk, owner) = (std::sync::Arc::<FaultyDisk>::default(), &net.teams[20][4]);
+    let held = [net.roster(&net.teams[1][0], 1, &[])];
+    drop(net.device_on(disk.clone(), owner, &[&held[..], &net.filler_in(2..5, 100)].concat()));
+    let device = net.restart(disk.clone(), owner, settings());
+    let (log, at) = locate(&*disk, &net.teams[5][3].enrollment());
+    flip_bit(&*disk, &log, at + 40);
+    drop(device.audit(&mut |_, _| {}));
+    assert!(matches!(device.add_facts(&held), Err(Error::Disk(DiskError::Damaged(_)))));
+    maintain(&device);
+    meet(&device, &net.device(&net.root, &held));
+    assert_eq!(device.roster(&net.teams[1][0].scope).unwrap().unwrap().version, 1);
 }
 
 /// A meeting that ends before the removal has arrived is only cut, and shows the device nothing.

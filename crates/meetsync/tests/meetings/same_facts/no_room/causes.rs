@@ -65,6 +65,23 @@ fn repeating_an_import_of_many_parts_ends_it() {
     assert_eq!(refusal(&net, &depot), None);
 }
 
+/// Bug 13310. A full disk is not asked to save which facts it has declined until it has room.
+#[test]
+fn so_does_handing_in_its_facts_one_by_one() {
+    let net = Network::new();
+    let (mut depot, facts) = (Node::new(&net, 16, &[]), history(&net, 1..11));
+    depot.fill_disk();
+    import_in_vain(&depot, &facts);
+    assert!(depot.disk.open("gap").unwrap().size().unwrap() < 100);
+    depot.disk.make_room();
+    assert_eq!(refusal(&net, &depot), UNNAMED);
+    depot.restart();
+    facts[1..].chunks(1).rev().for_each(|one| give(&depot, one));
+    assert_eq!(refusal(&net, &depot), UNNAMED);
+    give(&depot, &facts[..1]);
+    assert_eq!(refusal(&net, &depot), None);
+}
+
 /// The first part has more admins than the list has places, and the second has their rosters.
 #[test]
 fn a_repeat_that_is_interrupted_does_not() {
