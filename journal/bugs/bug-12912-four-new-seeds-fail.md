@@ -22,6 +22,7 @@ Status: fixed in the judges. The product was right in each.
 | 131013258 | A new device had answered on its briefing, and the subtree then filled. Until it has caught up, it says `not_caught_up` in place of `not_agreed`. This was read from the trace and the code | Limit E excuses only a refusal that names the subtree | Also that refusal of a new device, if every chain of the key lies in a full subtree |
 | 131014160 | The device acknowledged a roster in the call that found damage, and was then put back. Its second folder named the roster | Only a roster that was listed can be lost | Also one that was acknowledged in a call after which the device could not list |
 | 131015556 | A read failed as the device unpacked facts that it held already. It ended its agreements, since they could have been revocations | That takes a fact that it lacks | Any fact that it has been sent in that meeting |
+| 131017795 | The operator's second visit brought dozens of unattached revocations, and small caps let four cross in a meeting. This was read from the trace | Only those from before that visit earn further rounds of meetings | Those that it brings do too, at the same rate |
 
 Seed 131014671 was a fault of the product, [bug 13051](bug-13051-a-small-log-gives-back-its-records.md). Seeds 131004034, 131006766, 131010456 and 131014992 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
 
