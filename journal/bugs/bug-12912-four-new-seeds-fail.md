@@ -23,6 +23,7 @@ Status: fixed in the judges. The product was right in each.
 | 131014160 | The device acknowledged a roster in the call that found damage, and was then put back. Its second folder named the roster | Only a roster that was listed can be lost | Also one that was acknowledged in a call after which the device could not list |
 | 131015556 | A read failed as the device unpacked facts that it held already. It ended its agreements, since they could have been revocations | That takes a fact that it lacks | Any fact that it has been sent in that meeting |
 | 131017795 | The operator's second visit brought dozens of unattached revocations, and small caps let four cross in a meeting. This was read from the trace | Only those from before that visit earn further rounds of meetings | Those that it brings do too, at the same rate |
+| 131019602, 131019633 | Since the fix of [bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md), a device goes on waiting for a declined rival of the roster in force. No peer had it | The operator gives up only a roster above the one in force | Also one of that version |
 
 Seed 131014671 was a fault of the product, [bug 13051](bug-13051-a-small-log-gives-back-its-records.md). Seeds 131004034, 131006766, 131010456 and 131014992 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
 
