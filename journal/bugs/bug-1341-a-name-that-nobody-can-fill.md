@@ -1,6 +1,6 @@
 # Bug 1341: a doubted key needs a person if no peer holds its revocation
 
-Status: open (stop). A device with a full disk or a damaged store may keep only the name of a revoked key, without the revocation. If no other device holds that revocation any more, the device refuses questions about that key and its teams for good. Revoke the key again, or a key above it.
+Status: open (stop). A device with a full or failing disk, or with a damaged store, may keep only the name of a revoked key, without the revocation. If no other device holds that revocation any more, the device refuses questions about that key and its teams for good. Revoke the key again, or a key above it.
 
 **Found by** the simulator: [four seeds](../checks/failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
 

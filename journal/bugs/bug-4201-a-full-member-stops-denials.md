@@ -1,6 +1,6 @@
 # Bug 4201: one stolen tablet stops a partial device's denials for its team
 
-Status: open (stall). If a member of a team has filled its allowance, a partial device cannot deny keys that the team's roster does not list, and refuses instead. Revoke that member, or ask a whole device.
+Status: open (stall). If a member of a team has filled its allowance, or an admin above that member has, a partial device cannot deny keys that the team's roster does not list, and refuses instead. Revoke the key whose allowance is full, or ask a whole device.
 
 **Found by** an independent check of the core. **Open.** Release 0.2.0 has it too.
 

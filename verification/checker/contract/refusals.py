@@ -81,7 +81,8 @@ def has_had_all_heads(history: History, run: Run, time: float) -> bool:
     runs = [each for each in history.runs_of[run.device] if since < each.start <= run.start]
     for visit in (visit for each in runs for visit in each.contacts if visit.meeting.end < time):
         report, start = visit.meeting.body, visit.meeting.start - history.skew
-        is_finished = report and report["outcome"] == "partial" and not report["unsettled"]
+        # A full subtree holds up only its own heads.
+        is_finished = report and report["outcome"] == "partial" and not (report["unsettled"] and report.get("fault"))
         is_whole_witness = not history.keeps.get(visit.peer.device) and claimed_to_be_witness(visit.peer, start)
         if is_finished and is_whole_witness and any(claimed_to_be_witness(each, start) for each in runs):
             return True

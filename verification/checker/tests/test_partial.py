@@ -188,9 +188,10 @@ class Partial(unittest.TestCase):
 
     def test_a_partial_witness_speaks_for_other_scopes_only_once_it_has_had_all_heads(self):
         finished = {"a meets r": PartialWitness.FINISHED}
-        for lies in {}, {**finished, "a is put back": True}:
+        beside_a_flood = {"outcome": "partial", "unsettled": ["F"]}
+        for lies in {}, {**finished, "a is put back": True}, {"a meets r": {**beside_a_flood, "fault": "link"}}:
             self.assertNotIn(LOCAL, violations(PartialWitness, lies), lies)
-        for lies in finished, {"a keeps": []}, {"b keeps": ["t"]}:
+        for lies in finished, {"a meets r": beside_a_flood}, {"a keeps": []}, {"b keeps": ["t"]}:
             self.assertIn(LOCAL, violations(PartialWitness, lies), lies)
 
     def test_it_may_decline_a_fact_only_if_a_compaction_can_have_dropped_its_signers_enrollment(self):

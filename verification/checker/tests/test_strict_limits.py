@@ -60,3 +60,18 @@ class StrictLimits(unittest.TestCase):
             report = {"outcome": "partial", "fault": blamed, "unsettled": ["T"]}
             events = story(*faults, {"e": "meeting", "dev": "a", "peer": "b", "cut": False, "report": report})
             self.assertEqual(OnlyFacts("fleet", events, collections.Counter(), []).left_by_a_cut(events[-1]), left)
+
+    def test_such_a_cut_excuses_two_answers_only_if_it_has_kept_back_a_fact_about_the_question(self) -> None:
+        admin = fact("admin", "A", "charter", {"kind": "enrollment", "key": "T"})
+        member = fact("member", "T", "admin", {"kind": "enrollment", "key": "M"})
+        roster = fact("roster", "T", "admin", {"kind": "roster", "team": "t"})
+        judge = OnlyFacts("fleet", story(admin, member, roster), collections.Counter(), [])
+        for args, unshared, unfinished, is_excused in (
+            ({"team": "t"}, "roster", "T", True),
+            ({"key": "M"}, "member", "T", True),
+            ({"team": "u"}, "roster", "T", False),
+            ({"key": "M"}, "roster", "T", False),
+            ({"key": "T"}, "admin", "T", False),
+            ({"team": "t"}, "roster", "U", False),
+        ):
+            self.assertEqual(judge.rests_on_a_cut({"args": args}, {unshared}, {unfinished}), is_excused, (args, unshared))
