@@ -1,6 +1,6 @@
 # Bug 12912: four new seeds of the simulator fail, each for a refusal
 
-Status: fixed in the judges. The product was right in each.
+Status: fixed in the judges. The product was right in each, except where a row names an open bug.
 
 **Found by** 500 seeds from 128000000 for each of the usual options, `--partial`, `--bulletins` and `--at-home`, on `3a1653dc`. All four are of `--at-home`. Seed 127000714 and the fresh seeds from 131000000 are traced here too.
 
@@ -15,7 +15,7 @@ Status: fixed in the judges. The product was right in each.
 | 127000714 | A wiped device had more full subtrees than `left_out`, so it left out a wider one. It caught up from its own root, stayed unconfirmed about the top of that subtree, and said yes for its own key | Only a subtree that is full at the witness can keep a key unconfirmed after a meeting with the own root | So can one that stands for several that are full here |
 | 131000541 | The simulator runs an import inside a job's creation of a file. A read in it took 18 s, so that write hung, and the device refused as `no_room` ([bug 11006](bug-11006-a-frozen-disk-says-yes.md)) | No write hangs | That refusal is true for 10 s after a write that the simulator has held up for 10 s |
 | 131000747 | The device awaited a lost roster, which no peer had | The operator took that for a wait for too many revocations, and so never gave the roster up | A refusal that names a team is for a roster |
-| 131006110 | The operator gave up a lost roster while the device had only the name of a revoked key. That declaration also says that the revocations were handed in again, so the device then trusted the key | The operator holds that declaration back only under the alarm | Whenever the device refuses a key as `revocation_declined`. The seed also led to [bug 13050](bug-13050-the-cure-for-a-name-closes-the-gap.md) |
+| 131006110 | The operator gave up a lost roster while the device had only the name of a revoked key. That declaration also says that the revocations were handed in again, so the device then trusted the key | The operator holds that declaration back only under the alarm | Whenever the device refuses a key as `revocation_declined`. That yes is the open [bug 13400](bug-13400-giving-up-a-roster-forgets-revoked-names.md). The seed also led to [bug 13050](bug-13050-the-cure-for-a-name-closes-the-gap.md) |
 | 131007815 | A peer named only some of its heads in a full subtree, and one of them was declined. The device waited for the others below that signer | The judge did not know that comparison | After a list that is not whole, or has over two lacked heads, it may wait below their signers, or where those meet |
 | 131014441 | The message that took a digest back had arrived, but the meeting had failed on a message before it | What has arrived is read | Not in a meeting that the device has given up for a fault |
 | 131013695 | A lying root called the witness revoked, in a meeting that ran beside the complete one | After a complete meeting the device answers about its witness | Unless a peer above that key has called it revoked in another meeting, which was still open when this one began |
