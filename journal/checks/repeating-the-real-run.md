@@ -44,6 +44,20 @@ To meet the rarer kinds, another 107 fleets had eight times as many cut links, a
 
 **On a starved machine the test still fails,** with no violation. Its load lasts 25 s by the clock, and it demands that each kind of answer was seen. At the highest loads above, a third of the machine's time was also taken by its host. Devices were then stale most of the time, and none of a fleet's 9 to 17 requests for its coverage listed a team as agreed. The test was left as it is, since it rightly says that such a run has shown too little. So 100 fleets in a row have not been shown.
 
+## Before release 0.4.0
+
+The two tests were repeated in turn, two to seven fleets at once, on 32 cores at a load of up to 300. Each fleet is one test.
+
+| program | fleets | failed | cause |
+| --- | --- | --- | --- |
+| `cc75889c`, optimised | 128 | 1 | [The judge](../bugs/bug-13000-the-judge-and-a-signer-whose-key-is-in-doubt.md) |
+| a debug build with the fixes of bugs 12911 and 12913 | 72 | 2 | [The judge](../bugs/bug-13001-the-judge-and-a-partial-witness-for-heads.md), and [the product](../bugs/bug-13002-a-start-leaves-the-list-of-awaited-facts-damaged.md) |
+| the same with the fix of bug 13002 | 156 | 1 | [The judge](../bugs/bug-13003-the-judge-and-a-compacted-signer.md) |
+
+The last 120 fleets passed in a row. Those builds lacked the release's other late fixes. Each of the four failures was of a new kind, so further kinds are likely, at about one fleet in a hundred. None was a wrong answer or a loss.
+
+Another 176 fleets had a changed load, with more questions about other scopes, more thieves on rosters, or more compactions and cut meetings. Four of them met [bug 4201](../bugs/bug-4201-a-full-member-stops-denials.md), and one met [bug 12911](../bugs/bug-12911-a-phone-refuses-one-team-after-a-finished-meeting.md).
+
 ## Two other judges
 
 The same reader read two changes of [the release's check](check-of-release-0.3.0.md).
