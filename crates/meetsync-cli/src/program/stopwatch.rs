@@ -21,8 +21,8 @@ use tracing_subscriber::registry::LookupSpan;
 
 /// A flood of revocations makes hundreds of commits. The line then lacks the later ones.
 const MOST_IN_FORCE: usize = 32;
-/// A worker that starts later than this many wake-ups of its meeting's thread is timed from its own start.
-const WAKES_KEPT: usize = 64;
+/// A worker that gets a core only after this many further jobs is timed from its own start.
+const JOBS_KEPT: usize = 64;
 /// A shorter wait found its bytes there already, so the link was not what held the thread up.
 const LEAST_SLEEP_US: u64 = 100;
 
@@ -44,8 +44,8 @@ struct Stopwatch {
 #[derive(Default)]
 struct Meeting {
     timing: MeetingTiming,
-    /// The stretches that its own thread has begun, as they were at their start. The latest is first.
-    wakes: VecDeque<Stretch>,
+    /// When its own thread handed out each job, and that thread's stretch until then. The latest is first.
+    jobs: VecDeque<(u64, Stretch)>,
 }
 
 /// A thread's time since it last slept for lack of work.
@@ -112,15 +112,11 @@ impl Watch {
 
     /// A worker goes on from the stretch in which the meeting's thread gave it its job.
     fn begin_stretch(&mut self, own: Stretch) {
-        let wakes = &mut self.meeting.lock().wakes;
         self.stretch = own;
-        if !self.is_worker {
-            wakes.truncate(WAKES_KEPT - 1);
-            wakes.push_front(own);
-        } else if let Some(&giver) = wakes.iter().find(|wake| wake.began <= own.began) {
+        if self.is_worker
+            && let Some(&(_, giver)) = self.meeting.lock().jobs.iter().find(|(at, _)| *at <= own.began)
+        {
             self.stretch = giver;
-            let known = giver.spent.processor + giver.spent.computing;
-            self.stretch.spent.computing += (own.began - giver.began).saturating_sub(known);
             self.stretch.spent += own.spent;
         }
     }
@@ -153,7 +149,11 @@ impl Watch {
     fn enter(&mut self, phase: &'static str) {
         self.lap();
         self.phases.push(phase);
-        if phase == "in_force" {
+        if phase == "job" && !self.is_worker {
+            let jobs = &mut self.meeting.lock().jobs;
+            jobs.truncate(JOBS_KEPT - 1);
+            jobs.push_front((self.last.now, self.stretch));
+        } else if phase == "in_force" {
             let (in_force, stretch) = (&mut self.meeting.lock().timing.in_force, self.stretch);
             let woken = stretch.is_after_link.then_some(stretch.began);
             in_force.push(InForce { woken, at: self.last.now, spent: stretch.spent });
@@ -199,4 +199,19 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for Stopwatch {
         // A meeting does not fail because its timing cannot be written.
         _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_wait_of_the_meetings_thread_before_it_hands_out_a_job_is_not_called_computing() {
+    let meeting = Arc::<Mutex<Meeting>>::default();
+    let mut giver = Watch::start(meeting.clone());
+    giver.enter("lock");
+    std::thread::sleep(Duration::from_millis(50));
+    giver.lap();
+    giver.phases.pop();
+    giver.enter("job");
+    std::thread::scope(|scope| drop(scope.spawn(|| Watch::start(meeting.clone()).enter("in_force"))));
+    assert_eq!(meeting.lock().timing.in_force[0].spent.lock, giver.spent.lock);
+    assert_ne!(giver.spent.lock, 0);
 }

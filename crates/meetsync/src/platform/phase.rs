@@ -8,6 +8,7 @@
 //! | `verifying` | facts are checked before their commit |
 //! | `lock` | a thread waits for its turn, the commit lock or another thread's commit |
 //! | `disk` | it waits for syncs |
+//! | `job` | has no length: the driver is about to wake or start a worker |
 //! | `in_force` | has no length: a commit with a revocation has become visible |
 
 /// The phase lasts until the result is dropped. The innermost counts.

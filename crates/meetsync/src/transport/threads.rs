@@ -5,6 +5,7 @@ use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
 use crate::device::Worker;
+use crate::platform::phase::phase;
 
 pub(super) struct WorkerThreads {
     worker: Arc<Worker>,
@@ -26,6 +27,7 @@ impl WorkerThreads {
         for _ in self.threads.len()..self.worker.threads_wanted() {
             let (worker, waker, span) = (self.worker.clone(), self.waker.clone(), tracing::Span::current());
             let serve = move || span.in_scope(|| worker.serve(|| waker.wake_by_ref()));
+            drop(phase!("job"));
             match thread::Builder::new().name("meeting-worker".into()).spawn(serve) {
                 Ok(thread) => self.threads.push(thread),
                 Err(_) => return !self.threads.is_empty(),

@@ -23,6 +23,7 @@ use crate::fact::{Fact, Key, file};
 use crate::ingest::{Batch, Delivery};
 use crate::meeting::message::{FinalRevocations, Message, UnattachedMessage};
 use crate::meeting::{Failure, Host, Result};
+use crate::platform::phase::phase;
 use crate::store::{Generation, Subtree};
 use jobs::Pace;
 
@@ -283,6 +284,9 @@ impl Pipeline {
         let mut state = self.state.lock();
         (state.generation, state.caps) = (host.generation, *host.caps());
         add(&mut state);
+        if state.needs_worker() {
+            drop(phase!("job"));
+        }
         self.call_worker(&state);
     }
 }
