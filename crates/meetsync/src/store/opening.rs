@@ -254,6 +254,12 @@ fn read_ahead(view: &View, unflushed: Range<Position>, threads: usize) -> Result
         for via in records.iter().filter_map(|record| record.fact.via()).filter(|via| *via != view.network) {
             view.link(&via)?;
         }
+        // Each roster is compared with the versions beside it.
+        for roster in records.iter().filter_map(|record| record.fact.as_roster()) {
+            for version in [roster.version.wrapping_sub(1), roster.version.wrapping_add(1)] {
+                view.first_of_version(&roster.team, version)?;
+            }
+        }
         Ok(records)
     };
     let stretches = view.log.records(unflushed.start, unflushed.end).in_stretches(STRETCH_BYTES);
