@@ -74,6 +74,7 @@ These are all five hours on the standard link, where the recording machine was u
 
 The rest is the taker's own work. Where the taker had dialed, the slowest 1% took 2.45 round trips, and its computing at most 8.5 ms in 99% of the meetings. Where it listened, they took 3.50, and the computing 33 ms.
 In six slow meetings that were read, the taker computed for 65 ms before the revocation was in force, each beside the live flood. **What it computes then was not traced.** The histories have no profile, and the row `late` is the place to look.
+**A later profile of that row found no such work:** [the timing counted waits as computing](../bugs/bug-13200-waiting-is-timed-as-computing.md). So the figures for computing in this section are too high.
 
 ### Check 6: devices that have not finished a meeting
 

@@ -82,6 +82,40 @@ This is `4e150797`, over the 576 meetings of its three runs. [The earlier table]
 - **The last are last because they carry many keys and wait for a further flight.** They carry 21 keys against the usual 6. None of them on the standard link is a first contact with the flood any more.
 - **The tail is worse than `29d03849` showed on other seeds,** which was 2.22 to 2.35. Whether the seeds or the later changes to the opening cause that was not traced.
 
+## The later fixes
+
+`cc75889c` has the fixes that followed `4e150797`, with their new messages and the API's pool of requests. The seeds were 820501 to 820503. The 500 callers had 18 cores here, 200 keys had 12 and `late` had 10. The host withheld 17 seconds in the new code's third run, and at most 5 in the others.
+
+| each run, in the order of the seeds | `bb997f42` | `cc75889c` |
+| --- | --- | --- |
+| 1 to 4 keys, round trips | 0.98, 0.94, 0.97 | 0.96, 0.99, 1.08 |
+| 1 to 4 keys, on a phone's flash, round trips | 1.29, 1.25, 1.27 | 1.29, 1.26, 1.25 |
+| 25 keys, round trips | 2.68, 2.63, 2.71 | 2.58, 2.48, 2.58 |
+| 200 keys, round trips | 6.44, 6.49, 7.06 | 6.03, 5.62, 6.15 |
+| `late`, round trips | 3.80, 3.88, 3.85 | 2.89, 2.32, 2.28 |
+| `late`: the same on the weak link | 4.19, 4.82, 4.21 | 2.42, 2.43, 3.90 |
+| `late`: CPU ms of one side | 265, 240, 286 | 192, 168, 217 |
+| 150 facts each way, CPU ms | 64.3, 60.9, 62.5 | 67.5, 57.8, 69.9 |
+| 150 facts each way, fsyncs | 19.2, 15.8, 17.2 | 19.6, 15.8, 17.2 |
+| 500 revocations from one depot to 500 callers, s | 17.6, 16.9, 17.4 | 15.7, 14.6, 16.9 |
+| the slowest 1% of that depot's API meanwhile, ms | 4.92, 5.33, 5.12 | **6.04, 5.35, 6.05** |
+| that depot's peak, MiB | 139, 143, 143 | **182, 175, 174** |
+| filling an empty device by `import`, s | 114, 113, 120 | 107, 106, 120 |
+| `export`, s | 12.2, 14.1, 12.4 | 13.9, 13.3, 14.8 |
+| a question to the Rust library, CPU µs | 4.25, 5.01, 4.28 | 3.98, 4.26, 4.09 |
+| a question by the local API, the daemon's CPU µs | 162, 180, 159 | 146, 148, 155 |
+| a start and its first meeting, ms | 90.2, 82.9, 93.7 | **93.9, 86.6, 106** |
+| a start until idle, CPU ms | 149, 133, 146 | **161, 144, 177** |
+| a cold start and its first meeting, ms | 553, 618, 519 | **616, 636, 680** |
+| a cold start and its first meeting, MiB read | 20.8, 21.4, 21.4 | **22.3, 22.7, 22.7** |
+
+The bold rows are worse in all three pairs.
+
+- **Starts got slower,** through the comparison of rosters in `66a7a329`. [Reading ahead](../bugs/bug-13201-a-cold-start-waits-for-each-roster.md) has since won back two thirds of a cold start's loss. A warm start has lost about 4 ms.
+- **That comparison shows no cost in an import of 3 million facts.** An import of rosters alone was not timed.
+- The depot's memory is as at `4e150797`. Its API's further millisecond, against a target of 50, was not traced.
+- **The rows "other computing" on this page include some waiting,** through [a bug in the timing](../bugs/bug-13200-waiting-is-timed-as-computing.md).
+
 ## What the first fixes cost
 
 `a1da6a2e` has the first batch of fixes after the release. The seeds were 820101 to 820103.

@@ -60,6 +60,8 @@ Requests are on the standard link: 1,000 kbit/s, and 50 ms for a round trip. "Ty
 
 ## What stands in the way
 
-1. **The taker's own computing beside the live flood.** It is the largest part of the slowest 1%, with or without steal, and is about four times as large for a listener as for a dialer. It has not been profiled.
+1. **The taker's own time beside the live flood.** It is the largest part of the slowest 1%, with or without steal, and is about four times as large for a listener as for a dialer. The table calls it "other computing", but [that row also held waits for a core, a turn and the disk](../bugs/bug-13200-waiting-is-timed-as-computing.md). A profile on one machine found little computing there.
 2. **More than ten keys need a second flight,** which takes about 2 round trips by itself. About 3% of the carriers on quiet machines had that many.
 3. **The live flood keeps machines busy.** It took 36% of all airtime, and a side of a meeting cost 263 ms of processor in the last hour.
+
+The 21 to 28 s of a rejoin are those of a whole machine, which starts 320 devices on 4 cores. They were not traced. One cold start takes [about 130 ms of processor time](../bugs/bug-13201-a-cold-start-waits-for-each-roster.md) until it is ready, which would make 10 s for 320.
