@@ -1,9 +1,9 @@
 //! What a full disk has declined should not take the same airtime in every meeting.
 
-use meetsync::Fault;
 use meetsync::fact::Role;
+use meetsync::{Caps, Fault, Settings};
 use meetsync_testkit::Network;
-use meetsync_testkit::network::count_held;
+use meetsync_testkit::network::{count_held, settings};
 
 use super::stage::Node;
 
@@ -30,4 +30,32 @@ fn a_full_disk_is_not_sent_the_same_revoked_subkeys_in_every_meeting() {
         third < 100_000.max(first / 4),
         "they cross again: {first} bytes at first, and {third} the third time"
     );
+}
+
+/// A full disk calls a carrier of 63 facts, who remembers so many of the items that it has sent.
+fn assert_a_meeting_with_a_full_disk_ends(remembered_items: usize) {
+    let (net, mut facts) = (Network::new(), Vec::new());
+    for admin in net.coordinators.iter().map(|it| net.enroll(it, Role::Admin)) {
+        facts.push(admin.enrollment());
+        for lost in (0..10).map(|_| net.enroll(&admin, Role::Device)) {
+            facts.extend([lost.enrollment(), net.revoke(&admin, &lost)]);
+        }
+    }
+    let caps = Caps { remembered_items, ..Caps::default() };
+    let carrier = net.device_with(&net.teams[20][4], &facts, Settings { caps, ..settings() });
+    let gate = Node::new(&net, 3, &[]);
+    gate.fill_disk();
+    let [_, report] = net.meet(&gate, &carrier, 60.0).reports;
+    assert!(report.facts_sent < 1000, "they are sent again and again: {report:?}");
+}
+
+#[test]
+fn control_a_meeting_with_a_full_disk_ends() {
+    assert_a_meeting_with_a_full_disk_ends(Caps::default().remembered_items);
+}
+
+#[test]
+#[should_panic(expected = "they are sent again and again")] // Known issue: bug 4001.
+fn it_also_ends_if_the_carrier_forgets_what_it_has_sent() {
+    assert_a_meeting_with_a_full_disk_ends(4);
 }
