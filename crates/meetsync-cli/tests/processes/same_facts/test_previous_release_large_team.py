@@ -79,6 +79,15 @@ class LargeTeam(ProcessTest):
         self.phone.serve().run("meet", self.link_that_breaks_after(150_000))
         self.assertEqual(self.answers(), [YES, NO])
 
+    def test_a_meeting_settles_a_team_with_many_admins_above_it(self) -> None:
+        self.begin(Release020(self, "root"), facts_per_region=10)
+        for _ in range(40):
+            self.add_subkeys(*self.enroll("admin", "north"), 20)
+        for _ in range(2):
+            self.phone.stop()
+            report = self.phone.serve().api("POST", "/v1/meetings", {"address": self.root.address})[1]
+            self.assertEqual((report["outcome"], report["unsettled"], self.answers()), ("partial", [], [YES, NO]))
+
     def assert_an_idle_meeting_is_short(self, root, **sizes):
         self.begin(root, **sizes)
         idle = self.phone.ok("meet", root.address)
