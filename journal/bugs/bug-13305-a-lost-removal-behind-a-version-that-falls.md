@@ -10,6 +10,6 @@ A wipe or a full disk cost a device version 2, which removed a member. Another a
 
 **Fix.** Time no longer ends the wait for any verified roster. The entry turns quiet, and stops answers whenever the roster would replace the one in force, or may be its rival ([bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md)). That also covers the rosters that a full subtree has declined.
 
-**Cost.** A roster of which no peer has a copy keeps its place in the list until its signer is cut off, or the operator declares that all was handed in. Quiet entries give way first, now also among a signer's lower versions. The only new refusals are those after such a fall.
+**Cost.** A roster of which no peer has a copy keeps its place in the list until its signer is cut off, or the operator declares that all was handed in. Quiet entries give way first, now also among a signer's lower versions. The new refusals are those after such a fall, and beside a rival. In 4 of about 1,100 seeds of the simulator, a device now needs a higher version or its operator, where it used to answer unsafely.
 
 **Test.** `it_counts_again_when_the_higher_version_is_cut_off_or_gets_a_rival` in `lost_rosters/quiet.rs`.

@@ -10,4 +10,4 @@ Status: open (wrong yes). If you run `declare-current --handed-in-again` only to
 
 **Not attempted.** A fix needs a separate declaration for each of the two, which changes the library's and the daemon's interfaces. It was found too late for that.
 
-**Test.** None is marked yet. `but_not_the_word_that_ends_a_refusal_for_a_revocation` in `meetings/same_facts/no_room/gap.rs` stages such a device, and does not ask about the key after the declaration.
+**Test.** `giving_it_up_forgets_no_revoked_key` in `lost_rosters/quiet.rs` is marked.

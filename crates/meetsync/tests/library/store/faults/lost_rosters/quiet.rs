@@ -108,6 +108,28 @@ fn it_counts_again_when_the_higher_version_is_cut_off_or_gets_a_rival() {
     }
 }
 
+/// The disk takes no write, so a restart leaves only the name of the revoked key.
+#[test]
+#[should_panic(expected = "the revoked key is trusted")] // Known issue: bug 13400.
+fn giving_it_up_forgets_no_revoked_key() {
+    let net = Network::new();
+    let (tablet, lost) = (quiet(&net), &net.teams[3][4]);
+    for disk in [&tablet.store, &tablet.copy] {
+        disk.fail_writes_after(0, std::io::ErrorKind::Other);
+    }
+    tablet.device.add_facts(&[net.revoke(&net.teams[3][0], lost)]).unwrap_err();
+    for disk in [&tablet.store, &tablet.copy] {
+        disk.let_writes_succeed();
+    }
+    let tablet = tablet.restart();
+    meet_a_witness_with(&tablet, &[]);
+    let is_trusted = || tablet.device.is_trusted(&lost.key());
+    assert!(matches!(is_trusted(), Err(Error::Stale(Staleness::RevocationDeclined { .. }))));
+    tablet.device.declare_handed_in_again().unwrap();
+    meet_a_witness_with(&tablet, &[]);
+    assert!(!matches!(is_trusted(), Ok(true)), "the revoked key is trusted");
+}
+
 /// As after a handover, her key lives on under another sponsor.
 #[test]
 fn it_ends_when_its_signers_chain_is_cut_off() {
