@@ -885,7 +885,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [7000](bug-7000-a-hook-with-the-wrong-folder.md) | An SSH hook with the wrong folder let a login in, and never ended it | fixed |
 | [7100](bug-7100-an-upgraded-radio-sends-256-bytes.md) | An upgraded device could still send frames of 256 bytes | fixed |
 | [7101](bug-7101-a-sleep-during-a-try.md) | A sleep that began during a try was not noticed | fixed |
-| [7102](bug-7102-an-earlier-depot-resends-the-network.md) | A depot of the previous release sends a phone the network in every meeting | open (cost) |
+| [7102](bug-7102-an-earlier-depot-resends-the-network.md) | A depot of release 0.2.0 sends a phone the network in every meeting | open (cost) |
 | [7103](bug-7103-a-single-datagram-needlessly-short.md) | A single datagram was short although the whole revocation would have fitted | fixed |
 | [7104](bug-7104-later-witnesses-push-out-a-roots-word.md) | Later witnesses pushed out a root's word that a region is full | fixed |
 | [7105](bug-7105-a-restart-forgets-that-a-region-is-full.md) | A restart makes a partial device forget that its region is full | fixed |
@@ -912,7 +912,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [9601](bug-9601-three-seeds-that-the-judges-misread.md) | Three seeds in which the simulator blames a due refusal | fixed, in the judges. Three seeds of the simulator failed over refusals that were due. No answer was wrong. |
 | [9900](bug-9900-an-old-depot-keeps-a-removal-to-itself.md) | A depot of release 0.2.0 keeps another region's removal to itself | open (wrong yes) |
 | [9901](bug-9901-a-wait-for-the-whole-tree-stopped-nothing.md) | A wait for revocations in the whole tree stopped nothing | fixed. A device that awaited revocations below several roots could say yes for those keys, and its status showed no wait. |
-| [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | open (cost) |
+| [9902](bug-9902-an-alarm-after-a-damaged-manifest.md) | A damaged manifest raised the alarm for lost revocations | fixed in the judge. The product was right. |
 | [10000](bug-10000-a-thief-poses-as-an-old-peer.md) | A stolen key that poses as release 0.2.0 stops a partial device's answers about other scopes | open (stall) |
 | [10001](bug-10001-a-removal-below-a-conflict.md) | A removal below a conflict does not cross a partial device | fixed. [Bug 11600](bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) is what remains. |
 | [10400](bug-10400-a-summary-fits-every-head.md) | The summary of the roster names fitted every head | fixed. |
@@ -923,7 +923,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [10800](bug-10800-heads-take-every-short-meeting.md) | Heads take every short meeting of a device that cannot answer yet | fixed before any release. A device that could not answer about all teams compared heads ahead of other facts in every meeting. If those were too short for that, it caught up far more slowly or not at all. |
 | [10801](bug-10801-a-wait-that-was-never-written.md) | A wait for a whole witness is lost with the manifest | fixed. |
 | [10802](bug-10802-history-ahead-of-the-members.md) | A partial device that dials drops history that it is about to keep | fixed. |
-| [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | open (cost) |
+| [10901](bug-10901-many-reads-before-a-byte-has-come.md) | A meeting made 1,253 reads before a byte had come | fixed. |
 | [10902](bug-10902-a-basis-depends-on-the-order.md) | The basis of an edit depended on the order in which a conflict had come | fixed. |
 | [10903](bug-10903-an-empty-file-of-roster-names.md) | A wipe before the first commit stopped the answers about teams | fixed. |
 | [11000](bug-11000-a-question-overlaps-a-removal.md) | A question that overlapped the arrival of a removal got a yes | fixed. |
@@ -1121,18 +1121,46 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [12903](bug-12903-a-compaction-holds-every-revocation.md) | `compact` held every revocation in memory | fixed. |
 | [12904](bug-12904-a-start-after-years-of-turnover.md) | After years of turnover, each start stalls `status` and meetings | open (stall) |
 | [12905](bug-12905-a-repair-slows-down.md) | A repair slows down as it goes | open (cost) |
-| [12906](bug-12906-a-phone-vouches-for-a-region-that-it-was-told-is-full.md) | A phone is a witness for a region that it was told is full | open (wrong yes) |
+| [12906](bug-12906-a-phone-vouches-for-a-region-that-it-was-told-is-full.md) | A phone is a witness for a region that it was told is full | fixed. |
 | [12907](bug-12907-a-thief-takes-a-quarter-of-a-roots-bulletin.md) | One stolen admin crowded other regions out of a root's bulletin | fixed. |
 | [12908](bug-12908-a-new-second-folder-never-gets-the-wait.md) | A second folder that was made anew never got a phone's wait | fixed. |
 | [12909](bug-12909-enroll-says-that-nothing-was-signed.md) | `enroll --team` said that nothing was signed, after it had enrolled the key | fixed. |
 | [12910](bug-12910-three-chance-failures-of-the-real-run.md) | The real run's judges raised three false alarms | fixed. |
-| [12911](bug-12911-a-phone-refuses-one-team-after-a-finished-meeting.md) | A phone refuses one team just after a finished meeting | open (cost) |
-| [12912](bug-12912-four-new-seeds-fail.md) | Four new seeds of the simulator fail, each for a refusal | open (cost) |
-| [12913](bug-12913-a-revocation-may-be-missing-after-a-compaction.md) | The judge missed a revocation after a compaction | open (loss) |
+| [12911](bug-12911-a-phone-refuses-one-team-after-a-finished-meeting.md) | A phone refuses one team just after a finished meeting | fixed. |
+| [12912](bug-12912-four-new-seeds-fail.md) | Four new seeds of the simulator fail, each for a refusal | fixed in the judges. The product was right in each, except where a row names an open bug. |
+| [12913](bug-12913-a-revocation-may-be-missing-after-a-compaction.md) | A compaction drops a notice, and lists no revocation in its place | fixed. |
 | [12920](bug-12920-a-long-meeting-ends-in-a-slow-search.md) | A long meeting of revoked subkeys ended in a slow search | fixed. |
 | [12921](bug-12921-a-starved-depot-cuts-short-meetings.md) | A depot that is short of processor time cuts a crowd's short meetings | open (stall) |
 | [12950](bug-12950-a-stalled-meeting-passes-for-finished.md) | A meeting that stalls with a few subtrees left passes for a finished one | fixed. |
 | [12951](bug-12951-the-simulator-counted-no-time-for-names.md) | The simulator took the time that names had earned for a hang | fixed. |
 | [12952](bug-12952-skipped-tests-counted-as-passed.md) | The suite counted skipped tests as passed, and could skip one file by chance | fixed. |
+| [13000](bug-13000-the-judge-and-a-signer-whose-key-is-in-doubt.md) | The judge rejects a rightful refusal to sign | fixed. |
+| [13001](bug-13001-the-judge-and-a-partial-witness-for-heads.md) | The judge takes every partial witness for a witness of other scopes' teams | fixed. |
+| [13002](bug-13002-a-start-leaves-the-list-of-awaited-facts-damaged.md) | A start does not mend one copy of the list of awaited facts | fixed. |
+| [13003](bug-13003-the-judge-and-a-compacted-signer.md) | The judge forgets that a compaction can drop a signer's enrollment | fixed. |
+| [13050](bug-13050-the-cure-for-a-name-closes-the-gap.md) | The cure for a revoked key's name also closed the gap | fixed. |
+| [13051](bug-13051-a-small-log-gives-back-its-records.md) | A very small write-ahead log gave its records back with its zeros | fixed. |
+| [13150](bug-13150-a-phone-never-settles-with-a-depot-of-0-2-0.md) | A phone never settled its own team with a depot of release 0.2.0 | fixed. |
+| [13200](bug-13200-waiting-is-timed-as-computing.md) | The daemon's timing calls a wait for a core computing | fixed. |
+| [13201](bug-13201-a-cold-start-waits-for-each-roster.md) | A cold start waits for the version before each roster | fixed. |
+| [13300](bug-13300-a-cure-that-a-phone-cannot-give.md) | The cure for `unconfirmed` did not say what the witness must keep | fixed. |
+| [13301](bug-13301-large-pages-of-arrivals-take-no-turn.md) | A crowd of large pages of arrivals held up questions | fixed. |
+| [13302](bug-13302-a-petition-for-a-revoked-key.md) | `revoke` said "Not revoked yet" about a revoked key | fixed. |
+| [13303](bug-13303-a-restore-brings-back-a-dead-pointer.md) | A restore brings back the pointer to a deleted second folder | open (stop) |
+| [13304](bug-13304-unread-replies-were-not-counted.md) | The bound on unread replies did not hold | fixed. |
+| [13305](bug-13305-a-lost-removal-behind-a-version-that-falls.md) | A lost removal was given up behind a higher version | fixed. |
+| [13306](bug-13306-a-rival-of-a-lost-roster-answers.md) | A rival of a lost roster came into force, unflagged | fixed. |
+| [13310](bug-13310-a-retry-in-another-batch.md) | After a failed import, only the very same batch ended the refusal | fixed. |
+| [13311](bug-13311-a-cosignature-outlives-its-plan.md) | A valid quorum was refused once a compaction had dropped the plan's enrollment | fixed. |
+| [13312](bug-13312-a-watcher-missed-a-second-damage.md) | A watcher did not report the end of some damage, nor the next damage | fixed. |
+| [13313](bug-13313-event-streams-hold-every-place.md) | Event streams can take every connection of the local API | open (stall) |
+| [13350](bug-13350-an-old-daemon-lacks-the-guards.md) | Under an old daemon, a new command let a removed member in | fixed. |
+| [13351](bug-13351-going-back-forgets-removals.md) | The field guide did not say that going back can forget a removal | fixed. |
+| [13352](bug-13352-welcomes-were-not-synced.md) | `enroll-all --welcomes` did not sync its files | fixed. |
+| [13353](bug-13353-more-headings-for-an-end.md) | `enroll-all` passed over end dates under three usual headings | fixed. |
+| [13354](bug-13354-the-default-quorum-was-too-high.md) | `found` with 17 roots failed on its own default quorum | fixed. |
+| [13355](bug-13355-a-csv-list-escapes-quotes.md) | A CSV list has a backslash before a quote in a label | open (cost) |
+| [13356](bug-13356-dead-links-in-the-packaged-manual.md) | The packaged manual linked to files that the package lacks | fixed. |
+| [13400](bug-13400-giving-up-a-roster-forgets-revoked-names.md) | Giving up a lost roster also forgets the names of revoked keys | open (wrong yes) |
 
 <!-- to here -->
