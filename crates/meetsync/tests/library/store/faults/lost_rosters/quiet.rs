@@ -1,7 +1,7 @@
 //! After a period, the wait for a lost roster stops the answers about its team, and nothing else.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Caps, Device, Settings, Staleness};
+use meetsync::{Caps, Device, Error, Settings, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{Network, scope};
