@@ -24,8 +24,11 @@ Status: fixed in the judges. The product was right in each, except where a row n
 | 131015556 | A read failed as the device unpacked facts that it held already. It ended its agreements, since they could have been revocations | That takes a fact that it lacks | Any fact that it has been sent in that meeting |
 | 131017795 | The operator's second visit brought dozens of unattached revocations, and small caps let four cross in a meeting. This was read from the trace | Only those from before that visit earn further rounds of meetings | Those that it brings do too, at the same rate |
 | 131019602, 131019633 | Since the fix of [bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md), a device goes on waiting for a declined rival of the roster in force. No peer had it | The operator gives up only a roster above the one in force | Also one of that version |
+| 131023501 | The liar that only jams sketches flipped a bit of the further revocations in a short sketch, so its peer rightly hung up. This was read from the code, and the seed passes with the change | It flips the field's eleventh byte | It flips that byte of the first cell |
 
 Seed 131014671 was a fault of the product, [bug 13051](bug-13051-a-small-log-gives-back-its-records.md). Seeds 131004034, 131006766, 131010456 and 131014992 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
+
+**One seed is only partly traced, and still fails:** 131023187 with `--at-home`. A device with `awaited_facts` at 2 refuses a key as `fact_awaited`. Prints show a timed wait for any revocation below that signer, such as the list makes when it overflows. The judge probably misses that one sponsor can take two places in the list.
 
 **The excuse for `facts_missed` is narrower too.** Any damage used to explain that refusal. Where it names no peer, the judge of the design now demands a failing or full disk, a death in a call, harm to the lists or the names, facts that came to a damaged store, or harm to the log that the second folder cannot make up for. Damage to the index or the manifest alone is no cause. In about 3,000 seeds, prints showed only a lost or truncated log behind the refusals that had none of the other causes, and only on devices without a second disk. This excuse still does not expire.
 

@@ -154,10 +154,7 @@ impl Liar {
     fn rewrite_one(&mut self, mut message: Message, now: Duration) -> Vec<Message> {
         let is_due = one_in(&mut self.rng, 4);
         match self.lie {
-            Lie::Jam => sketch_in(&mut message)
-                .and_then(|cells| cells.get_mut(10))
-                .into_iter()
-                .for_each(|check| *check ^= 1),
+            Lie::Jam => jam(&mut message),
             Lie::FalseSums if self.rng.bool() => self.falsify_sums(&mut message),
             Lie::FalseAgreements => return self.claim_agreement(message),
             Lie::FalseAlarms if self.rng.bool() => return self.raise_alarm(message),
@@ -304,6 +301,16 @@ impl Liar {
             wire::decode(&bytes)
         })
     }
+}
+
+/// Spoils the first cell's check. In a short sketch that lies behind a prefix, a length and further revocations.
+fn jam(message: &mut Message) {
+    let further = match message {
+        Message::Announcement(it) => it.revocations().len() - it.latest.len(),
+        _ => 0,
+    };
+    let first_cell = if further > 0 { 4 + further } else { 0 };
+    sketch_in(message).and_then(|cells| cells.get_mut(first_cell + 10)).into_iter().for_each(|it| *it ^= 1);
 }
 
 fn sketch_in(message: &mut Message) -> Option<&mut [u8]> {
