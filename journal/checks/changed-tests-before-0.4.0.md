@@ -1,6 +1,6 @@
 # A second reading of the tests, judges and promises that changed before release 0.4.0
 
-This covers the changes from `cc75889c` to `990afc0c`. The verdicts are model-labelled, by a model that wrote none of the changes. They come from reading the product's code and the manual. No Rust was built and no seed was replayed. The two narrowed Python judges passed their unit tests, and raised no new alarm on kept records of real runs. Nobody else has read those two narrowings.
+This covers the changes from `cc75889c` to `c467e5f7`. The verdicts are model-labelled, by a model that wrote none of the changes. They come from reading the product's code and the manual. No Rust was built and no seed was replayed. The two narrowed Python judges passed their unit tests, and raised no new alarm on kept records of real runs. Nobody else has read those two narrowings.
 
 No limit, timing or workload of a test has changed, but for the simulator's further meetings below. One change had hidden a fault of the product, which is now [bug 13400](../bugs/bug-13400-giving-up-a-roster-forgets-revoked-names.md).
 
@@ -21,6 +21,7 @@ No limit, timing or workload of a test has changed, but for the simulator's furt
 | simulator | A failed read may end answers although the facts were held | Accepted | The device cannot know what it could not unpack. It still takes a failed read |
 | simulator | The operator's second visit earns further meetings | Accepted. Looser on purpose | The first visit has the same formula, which follows from the caps. It gives none with the usual caps |
 | simulator | `facts_missed` needs a narrower cause, and a refusal that names a team is for a roster | Accepted | The first is stricter. The second withholds a declaration that was not called for |
+| simulator | The jamming liar spoils a short sketch's first cell, and no longer its further revocations | Accepted | That liar must be harmless, and a garbled revocation is not. The offset agrees with `docs/protocol.md`. The garbling liar still reaches those bytes, and no judge has changed |
 | simulator | Bug 10402's marked test is a script in place of a seed | Accepted | It expects the same words, and no longer depends on one seed's story |
 | strict check | A partial meeting that the recorder has cut owes nothing in the subtrees that it names | **Narrowed** | The old judge contradicted `docs/api.md`. But the new one compared no answers at all after such a meeting. It now skips a pair only if a fact about that very key or team lies in those subtrees, on one side alone |
 | history checker | A partial witness counts for other scopes only once it has had all heads (bug 13001) | **Narrowed, and still loose** | The library has that rule. But the judge ignored every meeting that left a full subtree, although a flood must hold up only its own heads. Such a meeting now counts. In the kept records the rule still sets aside about half of the look-ups of a partial witness, since no status shows that state. It allows only refusals |
