@@ -1,6 +1,6 @@
 # Bug 13305: a lost removal was given up behind a higher version
 
-Status: fixed.
+Status: fixed, while the list has room. The rest is [bug 13309](bug-13309-an-outranked-removal-makes-way.md).
 
 **Found by** an independent check of the core, on real daemons, in 7 runs of 7. Release 0.3.0 has it too.
 

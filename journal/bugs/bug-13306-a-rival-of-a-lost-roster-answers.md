@@ -8,7 +8,7 @@ A device lost one admin's version 2, and got another version 2 with a further me
 
 **Cause.** The same as in [bug 13305](bug-13305-a-lost-removal-behind-a-version-that-falls.md). Only the versions were compared.
 
-**Fix.** An equal version answers only if its list matches the hint that the entry has of the lost list. The entry for a roster that was declined for lack of room has no hint, so it needs that very roster or a higher version.
+**Fix.** An equal version answers only if its list matches the hint that the entry has of the lost list. The entry for a roster that was declined by a full subtree has no hint, so it needs that very roster or a higher version.
 
 **Cost.** Signing the lost version again with another list no longer ends the refusal. The refusal has always asked for a higher version, and the tools choose one.
 

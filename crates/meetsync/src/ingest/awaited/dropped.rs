@@ -114,7 +114,7 @@ impl Ledger {
         if !new.is_empty() {
             let is_by_disk = new.iter().any(|fact| fact.declined_in.0.is_empty());
             self.awaited.change(|list| {
-                let before = list.facts.clone();
+                let before = list.facts.iter().filter(|fact| !fact.is_dormant).cloned().collect_vec();
                 self.add_awaited(list, new.clone());
                 // A flood alone opens no gap, and pushes out only what lies in the busiest subtree.
                 if is_by_disk {

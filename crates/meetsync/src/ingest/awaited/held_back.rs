@@ -57,7 +57,8 @@ fn narrowest_around<'a>(
 impl List {
     /// Flags the rosters and admins of each subtree in which there are as many as a peer sends in one meeting.
     pub(super) fn note_samples(&mut self) {
-        let in_subtrees = self.facts.iter_mut().filter(|fact| fact.is_declined_by_subtree());
+        let in_subtrees =
+            self.facts.iter_mut().filter(|fact| fact.is_declined_by_subtree() && !fact.is_dormant);
         for facts in in_subtrees.into_group_map_by(|fact| fact.declined_in.0.clone()).into_values() {
             if is_whole_sample(facts.len(), facts.iter().map(|fact| fact.declined_in.1).sum()) {
                 facts.into_iter().for_each(|fact| fact.is_sample = true);

@@ -54,6 +54,11 @@ impl List {
         }
         let alike = all.iter().positions(|fact| fact.class() == class).collect_vec();
         if alike.len() > most {
+            // Those stay for good, and must not cost a roster its place that would decide now.
+            if let Some(dormant) = alike.iter().find(|at| all[**at].is_dormant) {
+                all.remove(*dormant);
+                return;
+            }
             let busiest = busiest_subtree(alike.iter().map(|at| &all[*at].chain));
             match class {
                 // No root has two entries. One for the whole network would stop the answers below every root.

@@ -19,7 +19,7 @@ impl Ledger {
         }
         // A view from before a repair would show the rosters that it has lost as held.
         let Some(()) = unless_rewritten(view.check())? else { return Ok(()) };
-        let now = self.options.clock.uptime();
+        let (trust, now) = (self.trust_at(view.clone()), self.options.clock.uptime());
         let passed = least_time_since(before.as_of, *started, now);
         let (full, is_disk_full) = (self.without_room(view)?, self.store().is_low_on_space());
         let mut list = List { facts: Vec::new(), as_of: now };
@@ -44,7 +44,14 @@ impl Ledger {
                 && !full.iter().any(|subtree| subtree.holds(&fact.chain))
                 && is_signer_full.get(&fact.chain) != Some(&true)
                 && !self.may_get_back(view, fact)?;
-            let is_missing = self.is_missing(view, fact)?;
+            // Any roster with the same list will do, and a partial store takes only one of them.
+            let names = match fact.kind {
+                Kind::Roster { .. } => before.facts.iter().filter(|it| fact.is_also_named_by(it)).collect(),
+                _ => Vec::new(),
+            };
+            let lacked = names.iter().map(|name| self.is_missing(view, name));
+            let is_missing = self.is_missing(view, fact)?
+                && (names.is_empty() || lacked.process_results(|mut all| all.contains(&true))?);
             if !is_missing && !fact.may_be_handed_over(view)? {
                 continue;
             }
@@ -78,16 +85,20 @@ impl Ledger {
             }
             if !is_over {
                 list.facts.push(fact);
-            } else if fact.verified_roster().is_some() {
+            } else if fact.verified_roster().is_some() && names.is_empty() {
                 // It may have removed a member, and the passing of time says nothing about that. Nor does a higher
                 // version, which may yet be cut off or get a rival.
-                list.facts.push(Awaited { waited: QUIET, ..fact });
+                let is_dormant = !fact.would_unseat_roster(&trust)?;
+                list.facts.push(Awaited { waited: QUIET, is_dormant, ..fact });
             }
         }
         let reviewed = list.facts.clone();
         below.into_iter().for_each(|fact| list.add_earlier(fact, view.caps().awaited_facts));
         let states = |list: &List| {
-            list.facts.iter().map(|fact| (fact.waited.is_some(), fact.is_quiet())).collect_vec()
+            list.facts
+                .iter()
+                .map(|fact| (fact.waited.is_some(), fact.is_quiet(), fact.is_dormant))
+                .collect_vec()
         };
         *started = None;
         // An uptime of an earlier boot would be taken off the time that is waited in this one.

@@ -267,6 +267,57 @@ fn crowded(net: &Network) -> (Scene<'_>, Vec<Fact>) {
     (scene, all)
 }
 
+/// The list is full of declined removals that have had their period, each below a higher version by a deputy. Then
+/// another team's removal is declined too, and has its period. Returns those deputies.
+fn outranked(net: &Network) -> (Scene<'_>, Vec<Member>) {
+    let most = settings().caps.awaited_facts;
+    let mut scene = Scene::new(net, most);
+    let top = &net.teams[1][0];
+    let last = net.admin(top, &format!("{}/0", top.scope));
+    scene.history.extend([last.enrollment(), net.roster(&last, 1, &net.teams[1][1..2])]);
+    scene.history.extend(junk(net, top, TEAM_BYTES));
+    scene.depot = Node::new(net, 16, &scene.history);
+    let wait = |scene: &Scene| {
+        net.clock.advance(settings().stale_after);
+        scene.depot.hear(&[]);
+    };
+    let deputies = Vec::from_iter(scene.admins.iter().map(|it| net.enroll(it, Role::Admin)));
+    for some in scene.admins.chunks(7) {
+        let removals = Vec::from_iter(some.iter().map(|it| net.roster(it, 5, &[])));
+        scene.depot.meet(&net.device(&net.teams[17][4], &[&scene.history[..], &removals].concat()));
+    }
+    scene.raise();
+    scene.history.extend(deputies.iter().flat_map(|it| [it.enrollment(), net.roster(it, 6, &[])]));
+    give(&scene.depot, &scene.history);
+    wait(&scene);
+    assert_eq!(scene.count(&scene.depot, 6), most);
+
+    scene.admins.push(last);
+    scene.decline(&net.teams[17][4], &scene.admins[most..]);
+    scene.history.push(raise(&net.coordinators[1], top));
+    net.clock.advance(Duration::from_secs(1));
+    scene.depot.hear(&scene.history);
+    wait(&scene);
+    (scene, deputies)
+}
+
+#[test]
+fn outranked_removals_push_out_none_that_would_decide() {
+    let net = Network::new();
+    let (scene, deputies) = outranked(&net);
+    assert_eq!([1, 2, 6].map(|version| scene.count(&scene.depot, version)), [0, 0, deputies.len()]);
+}
+
+#[test]
+#[should_panic(expected = "a removal is given up")] // Known issue: bug 13309.
+fn nor_is_the_one_that_made_way_forgotten() {
+    let net = Network::new();
+    let (scene, deputies) = outranked(&net);
+    let falls = scene.admins.iter().zip(&deputies).map(|(admin, deputy)| net.revoke(admin, deputy));
+    scene.depot.hear(&[scene.history.clone(), falls.collect()].concat());
+    assert_eq!(scene.count(&scene.depot, 1), 0, "a removal is given up");
+}
+
 #[test]
 fn one_meeting_ends_all_the_waits_that_its_peer_has_caused() {
     let net = Network::new();

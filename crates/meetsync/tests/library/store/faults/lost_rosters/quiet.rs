@@ -79,6 +79,22 @@ fn it_ends_with_the_roster_or_its_list_or_a_higher_version() {
 }
 
 #[test]
+fn a_declined_roster_is_made_up_for_by_its_list_signed_again() {
+    let net = Network::new();
+    let (rosters, team) = (versions(&net), &net.teams[1]);
+    for has_waited in [false, true] {
+        let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], settings());
+        decline(&tablet, &rosters[1..]);
+        if has_waited {
+            wait_a_period(&tablet);
+        }
+        assert_eq!(version(&tablet, 1), None);
+        meet_a_witness_with(&tablet, &[net.roster(&team[0], 2, &team[..3])]);
+        assert_eq!(version(&tablet, 1), Some(2));
+    }
+}
+
+#[test]
 fn a_rival_of_the_lost_roster_does_not_answer() {
     let net = Network::new();
     let team = &net.teams[1];
