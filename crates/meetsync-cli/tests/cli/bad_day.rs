@@ -110,7 +110,9 @@ fn large_pages_of_arrivals_count_as_heavy_and_hold_up_no_usual_page() {
     drop(sender);
     let unread = replies.iter().take_while(|(is_sent, _)| *is_sent).collect_vec();
     assert!((100..140).contains(&unread.len()), "{} pages are held at once", unread.len());
-    assert!(is_ok(request(&depot, "GET /v1/arrivals HTTP/1.1")));
+    for other in ["GET /v1/arrivals HTTP/1.1", "GET /v1/export HTTP/1.1"] {
+        assert!(is_ok(request(&depot, other)), "{other}");
+    }
 }
 
 /// The stalled uploads lose their room after 30 s, and are told so. None has been when the revocation is in.

@@ -43,9 +43,10 @@ type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
     let (router, description) = endpoints().split_for_parts();
-    let heavy_calls = Arc::new(heavy::HeavyCalls::new());
+    // Pages of arrivals have turns and room of their own, so that followers who stall hold up no other heavy call.
+    let [pages, heavy_calls] = [(); 2].map(|()| Arc::new(heavy::HeavyCalls::new()));
     router
-        .route_layer(Extension(heavy_calls.clone()))
+        .route_layer(Extension(pages))
         .route_layer(middleware::from_fn_with_state(arguments::of(description), arguments::check))
         .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
         .route_layer(middleware::from_fn_with_state(heavy_calls, heavy::limit))
