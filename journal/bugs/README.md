@@ -13,6 +13,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | | **Work can be lost or undone** |
 | [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | | **Other limits** |
+| [12102](bug-12102-an-older-snapshot-ends-honest-logins.md) | An honest login ends if a provisioned store is compacted or repaired before its first meeting |
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
 
 ## Bugs that have no file
@@ -610,7 +611,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [2355](bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
 | [2400](bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | fixed. |
 | [2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
-| [2402](bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
+| [2402](bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | fixed. Its rest was bugs 2401 and 2450. |
 | [2403](bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
 | [2450](bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | fixed |
 | [2451](bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
@@ -735,7 +736,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [3403](bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
 | [3420](bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | fixed |
 | [3421](bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
-| [3422](bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | partly fixed |
+| [3422](bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | fixed. Its rest was bug 4350. |
 | [3423](bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
 | [3440](bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
 | [3441](bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
@@ -774,7 +775,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [4268](bug-4268-the-judge-takes-0-2-0-for-0-1-0.md) | The history checker took release 0.2.0 for 0.1.0 | fixed |
 | [4269](bug-4269-a-rerun-of-a-rescue-is-silent.md) | A rescue that was killed and run again left the device out of its team, in silence | fixed |
 | [4300](bug-4300-a-mistaken-config-moved-the-second-copy.md) | A mistaken config moved the second copy, and a restore then forgot a revocation | limit C |
-| [4301](bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | partly fixed |
+| [4301](bug-4301-a-move-heard-after-the-revocation.md) | Nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards | fixed. Its rest was bug 4461. |
 | [4302](bug-4302-join-and-a-piped-passphrase.md) | `join` ended a daemon whose passphrase came by a pipe | fixed |
 | [4303](bug-4303-abandoned-audits-held-up-the-api.md) | Audits whose callers had gone held up a revocation | fixed |
 | [4304](bug-4304-a-cosignature-for-an-asker-revoked-meanwhile.md) | A guardian cosigned for an asker whose revocation came while the key store waited | fixed |
@@ -1148,12 +1149,16 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [13302](bug-13302-a-petition-for-a-revoked-key.md) | `revoke` said "Not revoked yet" about a revoked key | fixed. |
 | [13303](bug-13303-a-restore-brings-back-a-dead-pointer.md) | A restore brings back the pointer to a deleted second folder | open (stop) |
 | [13304](bug-13304-unread-replies-were-not-counted.md) | The bound on unread replies did not hold | fixed. |
-| [13305](bug-13305-a-lost-removal-behind-a-version-that-falls.md) | A lost removal was given up behind a higher version | fixed. |
+| [13305](bug-13305-a-lost-removal-behind-a-version-that-falls.md) | A lost removal was given up behind a higher version | fixed, while the list has room. The rest is [bug 13309](bug-13309-an-outranked-removal-makes-way.md). |
 | [13306](bug-13306-a-rival-of-a-lost-roster-answers.md) | A rival of a lost roster came into force, unflagged | fixed. |
+| [13307](bug-13307-a-phone-awaits-a-twin.md) | A phone waited for good for a roster whose twin it held | fixed. It was bred by the fix of [bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md), and was in no release. |
+| [13308](bug-13308-outranked-entries-push-out-a-removal.md) | Outranked entries pushed a new removal out of the list | fixed. It was bred by the fix of [bug 13305](bug-13305-a-lost-removal-behind-a-version-that-falls.md), and was in no release. |
+| [13309](bug-13309-an-outranked-removal-makes-way.md) | An outranked removal makes way in a full list | open (wrong yes) |
 | [13310](bug-13310-a-retry-in-another-batch.md) | After a failed import, only the very same batch ended the refusal | fixed. |
 | [13311](bug-13311-a-cosignature-outlives-its-plan.md) | A valid quorum was refused once a compaction had dropped the plan's enrollment | fixed. |
 | [13312](bug-13312-a-watcher-missed-a-second-damage.md) | A watcher did not report the end of some damage, nor the next damage | fixed. |
 | [13313](bug-13313-event-streams-hold-every-place.md) | Event streams can take every connection of the local API | open (stall) |
+| [13314](bug-13314-stalled-followers-hold-up-a-revoke.md) | Followers that stopped reading held up `revoke` and `status` | fixed. It was bred by the fix of [bug 13301](bug-13301-large-pages-of-arrivals-take-no-turn.md), and was in no release. |
 | [13350](bug-13350-an-old-daemon-lacks-the-guards.md) | Under an old daemon, a new command let a removed member in | fixed. |
 | [13351](bug-13351-going-back-forgets-removals.md) | The field guide did not say that going back can forget a removal | fixed. |
 | [13352](bug-13352-welcomes-were-not-synced.md) | `enroll-all --welcomes` did not sync its files | fixed. |

@@ -1,6 +1,6 @@
 # Bug 11022: a stand-in marker treats an honest admin as revoked
 
-Status: open (wrong answer). If a disk takes no write and makes no file while many keys of one admin are revoked, the device treats that admin as revoked after its next start. It refuses her meetings, and `must-disconnect` is true for her members. Hand the revocations in again, and run `declare-current --handed-in-again`. Do not revoke her.
+Status: open (wrong answer). **A dead disk, and many revocations below one admin.** If a disk takes no write and makes no file while many keys of one admin are revoked, the device treats that admin as revoked after its next start. It refuses her meetings, and `must-disconnect` is true for her members. Hand the revocations in again, and run `declare-current --handed-in-again`. Do not revoke her.
 
 **Found by** an independent check of the fixes that followed release 0.3.0, on real daemons. It was bred by the markers of [bug 11201](bug-11201-a-snapshot-holds-the-room-for-revocations.md). Release 0.3.0 forgets those revocations, which is worse.
 

@@ -1,6 +1,6 @@
 # Bug 13400: giving up a lost roster also forgets the names of revoked keys
 
-Status: open (wrong yes). If you run `declare-current --handed-in-again` only to give up a lost roster, the device also forgets each revoked key of which a full or failing disk has left only the name, and trusts those keys again. Look at `status` first. If it says `revocation_declined`, revoke that key again or import its revocation before you declare anything.
+Status: open (wrong yes). **Giving up a lost roster also forgets the names of revoked keys.** If you run `declare-current --handed-in-again` only to give up a lost roster, the device also forgets each revoked key of which a full or failing disk has left only the name, and trusts those keys again. Look at `status` first. If it says `revocation_declined`, revoke that key again or import its revocation before you declare anything.
 
 **Found by** seed 131006110 of the simulator, with `--at-home` ([bug 12912](bug-12912-four-new-seeds-fail.md)). The simulated operator was then taught to avoid the case, and [a second reading](../checks/changed-tests-before-0.4.0.md) of that change filed it. It has not been repeated on real processes. No fix of this release bred it.
 

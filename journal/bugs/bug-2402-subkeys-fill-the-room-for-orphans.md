@@ -1,6 +1,6 @@
 # Bug 2402: honestly revoked subkeys filled a partial device's room for orphans
 
-Status: partly fixed
+Status: fixed. Its rest was bugs 2401 and 2450.
 
 **Found by** an independent check of a record of clients' requests. **Partly fixed.** [Bug 2401](bug-2401-a-region-with-very-many-revoked-subkeys.md) and [bug 2450](bug-2450-a-few-subkeys-shut-out-an-orphan.md) are the rest: 260 revoked subkeys can still have the same effect.
 

@@ -1,6 +1,6 @@
 # Bug 3422: `declare-current` still confirms some stores that have lost a roster
 
-Status: partly fixed
+Status: fixed. Its rest was bug 4350.
 
 **Found by** [an independent check](../checks/gaps-check.md) of the fixes of [bug 2504](bug-2504-a-damaged-store-is-declared-current.md) and bug 111, of which it is the rest. **Partly fixed.**
 

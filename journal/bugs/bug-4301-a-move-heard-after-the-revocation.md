@@ -1,6 +1,6 @@
 # Bug 4301: nobody was told of a stolen tablet's new key, if its revoker heard of the move afterwards
 
-Status: partly fixed
+Status: fixed. Its rest was bug 4461.
 
 **Found by** an independent check of the operator's tools. **Fixed,** with [bug 4461](bug-4461-the-log-does-not-show-who-knew.md).
 
