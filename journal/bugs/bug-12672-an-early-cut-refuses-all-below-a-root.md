@@ -1,6 +1,6 @@
 # Bug 12672: an early cut with a root refuses every key below her
 
-Status: open (stall). A meeting is cut in its first few KB, and the two devices differ in the revocations of keys that the peer has itself enrolled or revoked. The device can then refuse all the keys below the sponsor of those keys as `not_agreed`. For a root's keys that is all that depends on her. It takes a difference of two or more keys under one sponsor, or of one whose enrollment the device lacks. The next meeting with any witness ends the refusal.
+Status: open (stall). A meeting is cut in its first few KB, and the two devices differ in the revocations of keys that the peer has itself enrolled or revoked. The device can then refuse all the keys below the sponsor of those keys as `not_agreed`, and the teams whose rosters they have signed. For a root's keys that is all that depends on her. It takes a difference of two or more keys under one sponsor, or of one whose enrollment the device lacks. The next meeting with any witness ends the refusal.
 
 It was bred by the first message of [bug 7201](bug-7201-keys-below-a-carrier-that-are-not-named.md), whose record names it as a cost.
 
@@ -16,7 +16,7 @@ That left a thief's case. A stolen key that the root had enrolled could revoke i
 
 **The chance of a wrong match.** The device tries at most about 2^12 sets with 2^13 steps, against 64 bits. That is 2^-39 at the worst, and about 2^-52 for 20 revoked keys among 200. Only a sponsor's own thief can choose many markers there, and she does not know beforehand which 4 of the 1,024 numbers will count. The salt comes from the handshake, so both sides contribute to it.
 
-**Cost.** No byte is added, and no refusal. After a cut that leaves a digest differing, the device reads up to 4,096 enrollments in all, for the smallest sponsors first. If the reads run out before a match, it refuses all that sponsor's keys. Other meetings read nothing more.
+**Cost.** No byte is added, and no refusal. But the wider refusal had hidden some wrong yeses on the roster of the one key, which is [bug 13420](bug-13420-the-roster-of-a-reported-admin.md). After a cut that leaves a digest differing, the device reads up to 4,096 enrollments in all, for the smallest sponsors first. If the reads run out before a match, it refuses all that sponsor's keys. Other meetings read nothing more.
 
 **What is left.**
 

@@ -20,7 +20,7 @@ Fewer than ten keys are not named either, nor all of the thousands that a carrie
 
 All three rows above now leave no yes in the library's tests. [An independent check](../checks/check-of-the-roster-names-and-accounts.md#cut-meetings) has repeated them on real daemons. The carrier no longer waits to learn what the peer lacks. Once a meeting turns out to be long, it gives an **account** of each tier of marks (`meeting/transfer/called_revoked.rs`). It goes down its subtree, nearest sponsor first, and names all of each sponsor's revoked keys, up to 256 in all. For the eight largest sponsors that do not fit, and always for itself, it sends a digest of the marks directly under that sponsor (optional message 79).
 
-The receiver refuses the named keys that it still trusts, now subkeys too. Where a digest differs, it refuses that sponsor's keys of that tier. That ends as soon as the digests are equal or those marks are agreed, or else with a later meeting with any witness.
+The receiver refuses the named keys that it still trusts, now subkeys too. Since [bug 13420](bug-13420-the-roster-of-a-reported-admin.md), it also refuses questions about the teams that a refused admin's roster decides. Where a digest differs, it refuses that sponsor's keys of that tier. That ends as soon as the digests are equal or those marks are agreed, or else with a later meeting with any witness.
 
 **Deleted:** the carrier's own key as a name, its guess from the two counts, its count of its own names, and the receiver's exception for that key. Those had bred [bug 7200](bug-7200-a-thiefs-flood-under-a-root.md) and what was left of it.
 

@@ -62,7 +62,7 @@ A carrier now names the admins and devices below its own key ahead of ten or mor
 
 **Weighed.** The announced count alone would need no names. But a distant thief's flood makes the counts differ too, and every cut call of a coordinator would then stop her region's answers. Awaiting the names on disk would outlast a witness that has not heard, but that list widens to whole subtrees for a period.
 
-**Left.** The cut can come before the names. Thousands are not all named at once: of 4,000, a cut left 163 refused and 2,348 trusted. `no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_…` is marked. Fewer than ten are not named, since they fit one message, and neither are subkeys. The device remembers 512, shared down the tree. A named key's other sponsor still gives it a yes, and a named admin's rosters stay in force. A later witness that has not heard gives the yes again, which is limit B.
+**Left.** The cut can come before the names. Thousands are not all named at once: of 4,000, a cut left 163 refused and 2,348 trusted. `no_yes_follows_a_cut_meeting_with_an_admin_who_brings_more_…` is marked. Fewer than ten are not named, since they fit one message, and neither are subkeys. The device remembers 512, shared down the tree. A named key's other sponsor still gives it a yes, and a named admin's rosters stayed in force until [bug 13420](bug-13420-the-roster-of-a-reported-admin.md). A later witness that has not heard gives the yes again, which is limit B.
 
 ## Widening in place of dropping
 

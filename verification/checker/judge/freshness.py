@@ -5,7 +5,7 @@ from typing import Any
 
 from .gap import witness_may_warn
 from .history import DAMAGE, FULL_DISK_BYTES, MAY_HAVE_SIGNED, TIGHT_DISK_BYTES, History, Run
-from .lost_rosters import witness_lacks_roster
+from .lost_rosters import surely_in_force, witness_lacks_roster
 from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
 
@@ -174,12 +174,12 @@ def may_rest_on_unsettled(history, meeting, call, before, after):
 
 
 def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
-    """The refusal names a key on the asked key's chain. Since `since` began, a peer above that key that may hold its revocation has been met.
+    """The refusal names a key on the chain of the asked key, or of a roster that decides. Since `since` began, a peer above that key that may hold its revocation has been met.
     A digest tells it from its siblings only if the two differ by one known key, so it is enough that they may differ by more.
     A device that is to sign asks about its own key."""
     catalog, named = history.catalog, call.staleness.get("subtree")
     asked = history.keys[call.run.device] if call.op in ("enrollments", "rosters") else call.args.get("key")
-    if not (asked and named and named in {asked}.union(*catalog.lineages(asked))):
+    if not named or not (asked and named in {asked}.union(*catalog.lineages(asked)) or may_be_on_deciding_roster(history, call, named)):
         return False
     above = set().union(*catalog.lineages(named)) - {named}
 
@@ -204,6 +204,15 @@ def may_be_called_revoked(history: History, call: Any, since: Any) -> bool:
         return has_digest and len(markers) > (0 if is_unknown or has_account else 1)
 
     return any(map(may_have_called, call.run.visits))
+
+
+def may_be_on_deciding_roster(history: History, call: Any, key: str) -> bool:
+    """Whether `key` is on the chain of a live roster that the device may hold for the asked team, from the version in force up."""
+    catalog, before, after = history.catalog, call.run.least_trust(call.start), call.run.most_trust(call.end)
+    rosters = catalog.rosters.get(call.args.get("team"), [])
+    lowest = surely_in_force(rosters, before, after)
+    chains = (catalog.chain(id) for id in rosters if after.holds(id) and catalog.body(id)["version"] >= lowest)
+    return any(key in chain and not any(map(before.revoked, chain)) for chain in chains)
 
 
 def may_be_replaced_by_a_warning(history: History, call: Any, since: Any) -> bool:

@@ -1,11 +1,13 @@
 """A cut meeting explains a refusal only about a key that the peer is above, and that it may have held revoked, or a sibling of two such keys."""
 import unittest
+from typing import Any
 
 from .. import contract
 from ..contract.lines import LOCAL
 from ..judge import freshness, judge
 from .limits import FIRST, Limits
 from .story import COMPLETE, CUT, error, revocation, stale
+from .witnesses import roster
 
 
 class CalledRevoked(Limits):
@@ -82,6 +84,28 @@ class Signs(Limits):
             self.follow(device)
 
 
+class Signer(Limits):
+    KIT = [*Limits.KIT, roster("t1", "T", "n/t", 1, "C"), roster("a1", "A", "n/t", 1), roster("a2", "A", "n/t", 2, "C"), roster("t2", "T", "n/t", 2)]
+
+    def chapters(self) -> tuple[Any, ...]:
+        return (self.cut,)
+
+    def cut(self) -> None:
+        """b has agreed with d. Then it meets a, which holds the revocation of T, who has signed a roster."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST, *self.said("the rosters", ("t1",)))
+            self.link(device)
+        self.call("b", "meetings", {**COMPLETE, "witnessed": True}, address="d")
+        self.time += 1
+        self.hand_in(self.said("the holder", "a"), "rt")
+        self.call("b", "meetings", self.said("the meeting", CUT), address="a")
+        self.time += 1
+        op, args = self.said("the question", ("roster", {"team": "n/t"}))
+        self.ask("b", op, stale("not_agreed", subtree="T"), None, **args)
+        for device in self.DEVICES:
+            self.follow(device)
+
+
 class Refusals(unittest.TestCase):
     def is_explained(self, lies, story=CalledRevoked):
         found = judge([story(lies).events], 0.001, [freshness, contract]).violations
@@ -118,6 +142,19 @@ class Refusals(unittest.TestCase):
             {"it agrees with d again": True},
         ):
             self.assertFalse(self.is_explained(lies), lies)
+
+    def test_a_team_may_be_refused_only_if_the_named_key_has_signed_a_roster_that_decides(self) -> None:
+        for lies in {}, {"the question": ("allowed", {"key": "C", "team": "n/t"})}, {"the rosters": ("a1", "a2", "t2")}:
+            self.assertTrue(self.is_explained(lies, Signer), lies)
+        for lies in (
+            {"the rosters": ("a1",)},
+            {"the rosters": ("t1", "a2")},
+            {"the question": ("roster", {"team": "n/other"})},
+            {"the question": ("trusted", {"key": "C"})},
+            {"the holder": "d"},
+            {"the meeting": COMPLETE},
+        ):
+            self.assertFalse(self.is_explained(lies, Signer), lies)
 
     def test_a_carrier_that_died_need_not_have_listed_the_revocation(self):
         for lies in {}, {"its reply": error("failed")}:

@@ -119,10 +119,22 @@ impl Warnings {
         !self.lacked.is_empty()
     }
 
-    /// Whether a peer above `key` has called it revoked, by name or by a digest, on a live chain of the key that is asked about.
+    /// Whether a peer above `key` has called it revoked, by name or by a digest, and the answer rests on that key. It does
+    /// if the key is on a live chain of the key that is asked about, or of a roster of the team from the version in force up.
     /// A meeting that `is_whole` has taken its digests back.
     pub fn call_revoked(&self, held: &Model, question: &Question, key: Key, is_whole: bool) -> bool {
-        let Some(asked) = question.key() else { return false };
+        let is_on_deciding_roster = |team: &Scope| {
+            let lowest = held.roster(team).map_or(0, |(version, _)| version);
+            let decides =
+                |fact: &&Fact| fact.as_roster().is_some_and(|it| it.team == *team && it.version >= lowest);
+            held.live().filter(decides).any(|roster| held.chain(roster).any(|it| it == key))
+        };
+        question.key().is_some_and(|asked| self.call_revoked_on_chain(held, asked, key, is_whole))
+            || (self.call_revoked_on_chain(held, key, key, is_whole)
+                && question.team().is_some_and(is_on_deciding_roster))
+    }
+
+    fn call_revoked_on_chain(&self, held: &Model, asked: Key, key: Key, is_whole: bool) -> bool {
         let has_called = |above: &[Key]| {
             self.revoked.iter().any(|(peer, name)| key.0.starts_with(name) && above.contains(peer))
         };

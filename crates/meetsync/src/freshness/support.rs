@@ -83,6 +83,36 @@ impl AnswerContext<'_> {
         Ok(support)
     }
 
+    /// The same for the signers of the roster in force, and for those of the conflicting rosters above it.
+    fn unless_signer_called_revoked(
+        &self,
+        team: &Scope,
+        in_force: Option<&InForce>,
+        support: Support,
+    ) -> Result<Support, NoAnswer> {
+        let Ok(index) = support else { return Ok(support) };
+        if self.called_revoked_since(index).next().is_none() {
+            return Ok(support);
+        }
+        let version = in_force.map(|roster| roster.version);
+        let (mut refusal, mut unreported) = (None, Vec::new());
+        for listing in self.trust.highest_of_each_signer(team, version.unwrap_or(0))? {
+            let roster = self.trust.view().read(listing.at)?.fact;
+            let grant = roster.via().map(|via| self.trust.grant(&via, &roster.author())).transpose()?;
+            let Some(grant) = grant.flatten() else { continue };
+            let is_in_force = Some(listing.version) == version;
+            match self.unless_called_revoked(&grant, Ok(index))? {
+                Ok(_) => unreported.extend(is_in_force.then_some(grant)),
+                Err(why) if is_in_force => refusal = Some(why),
+                Err(why) => return Ok(Err(why)),
+            }
+        }
+        let Some(why) = refusal else { return Ok(support) };
+        // The list stays in force if another admin has signed it too.
+        let of_other = self.support_for_any_grant(&unreported)?.and_then(Result::ok);
+        Ok(of_other.map(|other| other.max(index)).ok_or(why))
+    }
+
     fn called_revoked_since(&self, index: usize) -> impl Iterator<Item = &CalledRevoked> {
         let is_later = move |at: Duration| self.agreements.get(index).is_some_and(|it| it.as_of <= at);
         self.called_revoked.iter().filter(move |(_, at)| is_later(*at)).map(|(called, _)| called)
@@ -242,13 +272,14 @@ impl AnswerContext<'_> {
         Ok(Ok(oldest))
     }
 
-    /// Takes `support` away if an awaited revocation could cut off a roster that decides.
+    /// Takes `support` away if a reported or awaited revocation could cut off a roster that decides.
     pub(super) fn with_signers_unrevoked(
         &self,
         team: &Scope,
         in_force: Option<&InForce>,
         support: Support,
     ) -> Result<Support, NoAnswer> {
+        let support = self.unless_signer_called_revoked(team, in_force, support)?;
         if support.is_err() || !self.awaits_any_revocation()? {
             return Ok(support);
         }

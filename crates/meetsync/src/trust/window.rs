@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use super::Trust;
 use super::signers::LiveSigners;
+use crate::fact::Scope;
 use crate::store::{Listing, Result, RosterScan};
 
 /// The most versions that are held in memory at once.
@@ -26,6 +27,17 @@ impl Trust<'_> {
             }
         }
         Ok(window)
+    }
+
+    /// The highest roster of each live signer of `team`, if its version is at least `lowest`.
+    pub(crate) fn highest_of_each_signer(&self, team: &Scope, lowest: u64) -> Result<Vec<Listing>> {
+        let (mut highest, mut signers) = (Vec::new(), LiveSigners::new(self, self.view.rosters(team)?));
+        while let Some(is_live) = signers.advance()? {
+            if is_live {
+                highest.extend(signers.rosters.next_listing()?.filter(|it| it.version >= lowest));
+            }
+        }
+        Ok(highest)
     }
 }
 

@@ -9,6 +9,7 @@ pub mod full_subtree;
 pub mod late_enrollment;
 pub mod midway;
 pub mod refused;
+mod reported_signers;
 pub mod revoked_in;
 mod second_sponsors;
 pub mod without_secret;
