@@ -4,9 +4,52 @@ These are the timings of the work that followed release 0.3.0 (`bb997f42`). Each
 
 Several rows ran side by side, each on cores of its own. The stores of `late`, `export` and `import` lay in memory, and all others on ext4. Round trips are those of the slowest 1%.
 
-## The final timing
+## Release 0.4.0
 
-The seeds were 820401 to 820403. The host withheld 734 seconds of processor time in the release's third run, and 177 in the new code's second run of the two rows beside thieves. No run was repeated. Two fixes and format 17 came after `4e150797`, and were not timed.
+`c467e5f7` is the release but for its last small fixes, which were not timed. The seeds were 820601 to 820603, and no run was repeated. The 500 callers had 18 cores, 200 keys had 12 and `late` had 10. The host withheld 10 seconds of processor time in 0.3.0's first run, 6 of them beside the 500 callers, and at most 5 in the other runs.
+
+| each run, in the order of the seeds | `bb997f42` | `c467e5f7` | target |
+| --- | --- | --- | --- |
+| 1 to 4 keys, round trips | 1.01, 1.01, 0.99 | 1.03, 0.99, 0.99 | 0.9 |
+| 1 to 4 keys, on a phone's flash, round trips | 1.3, 1.27, 1.3 | 1.27, 1.33, 1.25 | 1.1 |
+| 25 keys, round trips | 2.79, 2.68, 2.63 | 2.66, 2.54, 2.52 | 2.1 |
+| 200 keys, round trips | 6.84, 6.8, 6.81 | 5.99, 5.81, 5.92 | 4.5 |
+| `late`, round trips | 4.15, 3.9, 3.88 | 3.01, 2.28, 2.35 | 2.2 |
+| `late`: the same on the weak link | 4.2, 5.57, 4.19 | 2.36, 2.92, 2.41 | 2.3 |
+| `late`: the median meeting on the standard link | 2.8, 2.79, 2.79 | 1.77, 1.79, 1.83 |  |
+| `late`: in the first flight, % | 25.5, 23.5, 27.5 | 46.1, 47, 36.6 |  |
+| `late`: CPU ms of one side | 280, 321, 231 | 196, 223, 179 | 125 |
+| 150 facts each way, CPU ms | 66.3, 67.2, 66 | 64.1, 65.8, 67.2 | 35 |
+| 150 facts each way, fsyncs | 16.6, 17.5, 16.3 | 17, 17.8, 15.9 | 12 |
+| 500 revocations from one depot to 500 callers, s | 19.3, 19.7, 15.7 | 15.5, 18.9, 17.6 | 8 |
+| the same with a kill at the peak, s | 21.9, 19.5, 19.4 | 14.5, 15.4, 17.5 |  |
+| meetings that the depot cut | 0, 2, 0 | 0, 0, 0 |  |
+| the slowest 1% of that depot's API meanwhile, ms | 5.21, 4.83, 6.48 | 6.59, 5.34, 5.73 | 50 |
+| that depot's peak, MiB | 141, 174, 148 | 174, 170, 173 |  |
+| filling an empty device by `import`, s | 125, 122, 120 | 109, 109, 117 | 50 |
+| `export`, s | 12, 12.9, 13.9 | **14.8, 13.9, 16** | 15 |
+| `import`, MiB | 53.2, 51, 51.5 | 51, 51.4, 50.6 | 64 |
+| `export`, MiB | 38.7, 37.9, 36.8 | 38.8, 36.5, 36.7 | 64 |
+| a question to the Rust library, CPU µs | 4.75, 4.77, 4.33 | 4.41, 3.82, 4.17 | 20 |
+| a question by the local API, the daemon's CPU µs | 165, 181, 206 | 155, 169, 179 | 60 |
+| a start and its first meeting, ms | 87.5, 77.7, 89.2 | 86.5, 96.8, 93.7 | 60 |
+| a start until idle, CPU ms | 144, 135, 138 | **146, 162, 160** |  |
+| a cold start and its first meeting, ms | 601, 680, 578 | 523, 588, 633 |  |
+| a cold start and its first meeting, MiB read | 21, 20.9, 21.3 | **22.4, 22.4, 22.8** | 16 |
+| a cold start until idle, MiB read | 90.9, 90.6, 91 | **92.2, 91.9, 92.1** | 16 |
+
+The bold rows are worse in all three pairs.
+
+- **`export` is 15% slower by its median, and now misses its target in one run.** It was also slower by its median at `cc75889c`, and not at `4e150797`. The cause was not traced.
+- **The weak link of `late` misses its target in all three runs.** It met it in two at `4e150797`, on other seeds.
+- **The gain for the 500 callers is within the noise here.** The third pair is worse, and the ranges overlap. The timings of `4e150797` and `cc75889c` below were better in all six pairs. With a kill at the peak, all three pairs here are better.
+- **A start takes 21 ms more of the processor by its median,** and a warm start 6 ms longer. A cold start's time is about that of 0.3.0 again, and it reads 1.4 MiB more.
+- The rows beside thieves, the idle meeting, the single revocation, the newest 24 and the mixed fleet were not run again. The page of results takes them from the next section.
+- The page's older rows have their own noise. Machine A's host withheld 719 seconds in the second run of 0.2.0 and of the first version, and at most 55 in any other. Machine B's withheld at most 21.
+
+## After the work on speed
+
+The seeds were 820401 to 820403. The host withheld 734 seconds of processor time in the release's third run, and 177 in the new code's second run of the two rows beside thieves. No run was repeated. Format 17 and many fixes came after `4e150797`.
 
 | each run, in the order of the seeds | `bb997f42` | `4e150797` | target |
 | --- | --- | --- | --- |
@@ -44,7 +87,7 @@ The seeds were 820401 to 820403. The host withheld 734 seconds of processor time
 
 With half of the devices on the release, and 96 meetings on 6 cores, the slowest meeting of `late` took 3.99, 7.63 and 4.87 round trips on the standard link, and 5.84, 3.16 and 4.04 on the weak one. The medians on the standard link were 1.92, 2.25 and 2.07. The 7.63 and the 5.84 are worse than the release's own slowest 1%, and were not traced.
 
-### Where the time goes in `late` now
+### Where the time goes in `late` after that work
 
 This is `4e150797`, over the 576 meetings of its three runs. [The earlier table](#where-the-time-went-in-late-before-the-work-on-it) explains the rows and the limit.
 

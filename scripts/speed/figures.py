@@ -5,7 +5,7 @@ from typing import Any
 
 # Release 0.2.0, and the first version that could play a whole scenario.
 BASELINE, FIRST = "077a285c", "ecab15c8"
-OLD_NAME, RELEASE_NAME, CURRENT_NAME = "0.2.0", "0.3.0", "current"
+OLD_NAME, RELEASE_NAME, CURRENT_NAME = "0.2.0", "0.3.0", "0.4.0"
 IDLE_MIB, PEAK_MIB = 16, 64
 
 
