@@ -28,7 +28,7 @@ Status: fixed in the judges. The product was right in each, except where a row n
 
 Seed 131014671 was a fault of the product, [bug 13051](bug-13051-a-small-log-gives-back-its-records.md). Seeds 131004034, 131006766, 131010456 and 131014992 are the open [bug 10402](bug-10402-one-message-below-a-revoked-key.md), by their traces.
 
-**One seed is only partly traced, and still fails:** 131023187 with `--at-home`. A device with `awaited_facts` at 2 refuses a key as `fact_awaited`. Prints show a timed wait for any revocation below that signer, such as the list makes when it overflows. The judge probably misses that one sponsor can take two places in the list.
+**One seed still fails:** 131023187 with `--at-home`. It is [bug 13407](bug-13407-a-judge-misses-an-overflow-in-the-review.md).
 
 **The excuse for `facts_missed` is narrower too.** Any damage used to explain that refusal. Where it names no peer, the judge of the design now demands a failing or full disk, a death in a call, harm to the lists or the names, facts that came to a damaged store, or harm to the log that the second folder cannot make up for. Damage to the index or the manifest alone is no cause. In about 3,000 seeds, prints showed only a lost or truncated log behind the refusals that had none of the other causes, and only on devices without a second disk. This excuse still does not expire.
 

@@ -1,0 +1,28 @@
+# The simulator's fresh seeds before release 0.4.0
+
+No failing seed below showed a loss or a wrong answer. Most are mistakes of the simulator. One is a new cost of the product, and the rest are open bugs that were known. A model traced them, and nobody has checked those traces. Each run also counts many seeds in which a limit or a known open bug breaks a promise, and those are not failures.
+
+The seeds ran in batches, with both judges. The batches took turns: no option, `--partial`, `--bulletins` and `--at-home`. `--behind`, `--resuming` and `--wide-damage` were not run. The release was frozen, so neither the product nor a judge was changed, and these seeds still fail. A seed ends at its first complaint, so what would have followed is not judged.
+
+| run | commit | seeds | failed |
+| --- | --- | --- | --- |
+| 1 | `c467e5f7` | 27,500 from 132000000 | 11 |
+
+The table counts only the batches that had ended when this was written.
+
+To replay one, build its run's commit and run `meetsync-sim --seed N` with its option.
+
+| run | seed | option | complaint | cause | how that is known |
+| --- | --- | --- | --- | --- | --- |
+| earlier | 131023187 | `--at-home` | `Room`: lacks no declined fact | The judge misses an overflow of a list of 2 ([13407](../bugs/bug-13407-a-judge-misses-an-overflow-in-the-review.md)) | traced by prints, and in one step from the code |
+| 1 | 132001733 | none | `Room`: waits, and its disk has cost it nothing | The judge misses a gap with `named_rosters` at 1 ([13405](../bugs/bug-13405-a-judge-misses-a-gap-from-too-few-names.md)) | traced by prints |
+| 1 | 132003417 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | traced by prints, and passes with one more round |
+| 1 | 132003916 | `--partial` | `DevicesConverge`: `revocation_declined` at rest | An import failed on a damaged store with a failing disk. Only the key's name stayed, and no peer had the revocation. This is the open bug [1341](../bugs/bug-1341-a-name-that-nobody-can-fill.md), which this fleet's judge does not count | read from the trace and from prints of the last state |
+| 1 | 132005800 | `--bulletins` | `Work`: 59,853 reads | **The product:** many reads after a flood and a restart ([13408](../bugs/bug-13408-a-first-meeting-reads-much-after-a-flood.md)) | traced by a sample of the reads |
+| 1 | 132008376 | `--at-home` | `Agreement`: signed on heads | The judge misses an agreement of the liar's own device ([13401](../bugs/bug-13401-a-judge-misses-a-liars-own-agreement.md)) | traced by prints |
+| 1 | 132008758 | `--at-home` | `CutOffTaken`: took a revocation as quiet | The judge forgets a dropped enrollment ([13404](../bugs/bug-13404-a-judge-forgets-a-dropped-enrollment.md)) | traced by prints |
+| 1 | 132012074 | none | `RefusalsAreHonest`: `facts_missed` | The judges miss a second meeting ([13402](../bugs/bug-13402-the-judges-miss-a-wait-from-a-second-meeting.md)) | traced by prints |
+| 1 | 132017899 | `--at-home` | `DevicesConverge`: `fact_awaited` at rest | The simulated operator misses a wait ([13406](../bugs/bug-13406-the-simulated-operator-misses-a-lasting-wait.md)) | traced by prints |
+| 1 | 132020606 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 1 | 132024265 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | traced by prints, and passes with one more round |
+| 1 | 132026282 | `--bulletins` | `RevocationDeclined`: still trusts a key | The device refused that key. The judge misses a flood from a meeting ([13409](../bugs/bug-13409-a-judge-misses-a-flood-from-a-meeting.md)) | traced by prints |
