@@ -109,6 +109,7 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [check-of-lean-and-the-stream](check-of-lean-and-the-stream.md) | Lean devices against whole twins, cut streams, and kills ahead of a commit |
 | [check-of-release-0.3.0](check-of-release-0.3.0.md) | Every promise against records of real daemons and fresh seeds, before the release |
 | [all-parts-before-0.4.0](all-parts-before-0.4.0.md) | Every part of `scripts/check-promises` before release 0.4.0, with the cause of each failure |
+| [check-of-release-0.4.0](check-of-release-0.4.0.md) | Every part of `scripts/check-promises` for release 0.4.0, each promise against its records, and stores of three earlier releases |
 | [check-of-the-unattacked-rules](check-of-the-unattacked-rules.md) | Two changed tests, and rules that nobody had attacked |
 | [fifth-reading-of-changed-tests](fifth-reading-of-changed-tests.md) | The tests and judges that lean devices, the stream and the fleet changed |
 | [sixth-reading-of-changed-tests](sixth-reading-of-changed-tests.md) | The Bluetooth test, and the judges that the check of release 0.3.0 changed |
