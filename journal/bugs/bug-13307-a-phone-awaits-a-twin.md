@@ -8,6 +8,6 @@ An admin signed the same version and list twice. A phone that did not keep the t
 
 **Cause.** A roster that the disk declines has two entries: one by its id, and one by its list. The first has no hint, and now never ended.
 
-**Fix.** The entry by id ends when the entry by list does, and never turns quiet beside it.
+**Fix.** The entry by id ends when the entry by list does.
 
 **Test.** `a_declined_roster_is_made_up_for_by_its_list_signed_again`.

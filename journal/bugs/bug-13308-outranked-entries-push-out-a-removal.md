@@ -8,6 +8,6 @@ Status: fixed. It was bred by the fix of [bug 13305](bug-13305-a-lost-removal-be
 
 **Cause.** A full list dropped the lowest version of the busiest subtree, whether or not the others still mattered.
 
-**Fix.** Each review marks the quiet entries that stop no answer, and those give way before any other. Rosters that the disk has declined no longer stay in those 64 places at all ([bug 13307](bug-13307-a-phone-awaits-a-twin.md)). What this leaves of bug 13305 is [bug 13309](bug-13309-an-outranked-removal-makes-way.md).
+**Fix.** Each review marks the quiet entries that stop no answer, and those give way before any other. What this leaves of bug 13305 is [bug 13309](bug-13309-an-outranked-removal-makes-way.md).
 
 **Test.** `outranked_removals_push_out_none_that_would_decide`.

@@ -85,7 +85,7 @@ impl Ledger {
             }
             if !is_over {
                 list.facts.push(fact);
-            } else if fact.verified_roster().is_some() && names.is_empty() {
+            } else if fact.verified_roster().is_some() {
                 // It may have removed a member, and the passing of time says nothing about that. Nor does a higher
                 // version, which may yet be cut off or get a rival.
                 let is_dormant = !fact.would_unseat_roster(&trust)?;

@@ -95,6 +95,25 @@ fn a_declined_roster_is_made_up_for_by_its_list_signed_again() {
 }
 
 #[test]
+fn a_declined_roster_outlasts_two_higher_ones_and_others_that_fill_the_reserve() {
+    let net = Network::new();
+    let (rosters, team) = (versions(&net), &net.teams[1]);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &rosters[..1], settings());
+    decline(&tablet, &rosters[1..]);
+    wait_a_period(&tablet);
+    let rivals = [1, 2].map(|len| net.roster(&team[0], 3, &team[..len]));
+    let others = net.teams[2..18].iter().map(|team| net.roster(&team[0], 1, team));
+    let later = Vec::from_iter(rivals.into_iter().chain(others));
+    tablet.store.leave_free(tablet.settings.disk_reserve_bytes - 1);
+    tablet.device.add_facts(&later).unwrap();
+    tablet.store.make_room();
+    net.clock.advance(std::time::Duration::from_secs(1));
+    meet_a_witness_with(&tablet, &later);
+    wait_a_period(&tablet);
+    assert_eq!(version(&tablet, 1), None);
+}
+
+#[test]
 fn a_rival_of_the_lost_roster_does_not_answer() {
     let net = Network::new();
     let team = &net.teams[1];
