@@ -1,9 +1,9 @@
 # The check of release 0.4.0
 
 An independent check, by someone who wrote none of the product, ran every part of `scripts/check-promises` once, and held the records against each promise.
-The program was an optimised build of `c467e5f7`, beside the real programs of 0.1.0, 0.2.0 and 0.3.0. No part was repeated, and no judge was changed. The parts ran side by side on a shared machine of 32 cores with a load of 40 to 150, so they say nothing about speed.
+The program was an optimised build of `c467e5f7`, beside the real programs of 0.1.0, 0.2.0 and 0.3.0. No part was repeated on the same build, and no judge was changed. The parts ran side by side on a shared machine of 32 cores with a load of 40 to 150, so they say nothing about speed.
 
-**The product changed after that commit,** by `3972fa7e`, `97b1850d` and `551d4e9c`. The results on this page do not cover those changes.
+**The product changed after that commit,** by `3972fa7e`, `97b1850d` and `551d4e9c`. Only [four parts](#four-parts-on-the-corrected-program) ran again, once each, on `551d4e9c`. Everything else on this page is of `c467e5f7`.
 
 ## The result
 
@@ -12,7 +12,7 @@ The program was an optimised build of `c467e5f7`, beside the real programs of 0.
 - **Nine answers about a team were wrong,** by the open bugs [11600](../bugs/bug-11600-a-removal-whose-holder-never-sees-the-conflict.md) and [9900](../bugs/bug-9900-an-old-depot-keeps-a-removal-to-itself.md). Five of them allowed a removed member.
 - **Three fleets needed an operator** for a device that had lost only its store ([2603](../bugs/bug-2603-no-witness-is-left.md), [2602](../bugs/bug-2602-witnesses-of-one-branch-need-an-operator.md)).
 - **Three refusals were needless.** Two are [10000](../bugs/bug-10000-a-thief-poses-as-an-old-peer.md). The third is what is left of [2604](../bugs/bug-2604-a-new-admin-on-a-partial-device.md), which counted as fixed.
-- **The checker itself has two mistakes.** One judge rejects a refusal that the manual demands, and one recorder crashed.
+- **The checker itself has two mistakes.** One judge rejects a refusal that the manual demands, and a recorder crashes if it makes a copy on a full disk.
 
 ## The parts
 
@@ -53,6 +53,19 @@ The nine fleets of the history checker sent 1,383,742 requests under 4,349 fault
 ## Daemons that dial by themselves
 
 The recorder `unattended` is no part of the script, and shares no code with it. It ran once on `c467e5f7`, with 36 upgraded daemons. It judged 87,277 answers under 196 faults, 31 of them full disks. Nothing broke, and the fleet converged.
+
+## Four parts on the corrected program
+
+These ran on an optimised build of `551d4e9c`, with that commit's judges, at a load of about 25. They show no loss and no wrong answer outside the limits. The faults are drawn at random, so a part that passed here does not show that its earlier failure is mended.
+
+| part | result | answers | refusals | faults | cause |
+| --- | --- | --- | --- | --- | --- |
+| `strict` | **failed,** only under limits | 82,754 | | 428 | B, C and E in scenes. The judge also counts four answers of the fleet under limit C, which were not looked at singly |
+| `plain` | passed | 23,964 | 17,257 | 543 | |
+| `phones_previous` | passed | 9,637 | 26,785 | 567 | Two devices needed an operator, under limit C |
+| `handovers` | **failed** | 10,163 | 12,338 | 282 | The recorder crashed as in `full`, so no device settled. Seven handovers had completed |
+
+In `handovers` the judge also rejects the reason of one refusal, `witness_untrusted`. That device ran release 0.2.0. Its witness was a visitor whose standing changed at that moment, and the record has no meeting of the two in that run of the device. It was not traced further.
 
 ## Stores and peers of earlier releases
 
