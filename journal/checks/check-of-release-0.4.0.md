@@ -3,7 +3,7 @@
 An independent check, by someone who wrote none of the product, ran every part of `scripts/check-promises` once, and held the records against each promise.
 The program was an optimised build of `c467e5f7`, beside the real programs of 0.1.0, 0.2.0 and 0.3.0. No part was repeated on the same build, and no judge was changed. The parts ran side by side on a shared machine of 32 cores with a load of 40 to 150, so they say nothing about speed.
 
-**The product changed after that commit,** by `3972fa7e`, `97b1850d` and `551d4e9c`. Only [four parts](#four-parts-on-the-corrected-program) ran again, once each, on `551d4e9c`. Everything else on this page is of `c467e5f7`.
+**The product changed after that commit,** by `3972fa7e`, `97b1850d` and `551d4e9c`. Only [four parts](#four-parts-on-the-corrected-program) ran again, once each, on `551d4e9c`. Everything else on this page is of `c467e5f7`. No part has run on any later change, such as `0285b55c`.
 
 ## The result
 
