@@ -1,14 +1,15 @@
 # The simulator's fresh seeds before release 0.4.0
 
-No failing seed below showed a loss or a wrong answer. Most are mistakes of the simulator. One is a new cost of the product, and the rest are open bugs that were known. A model traced them, and nobody has checked those traces. Each run also counts many seeds in which a limit or a known open bug breaks a promise, and those are not failures.
+No failing seed below showed a loss or a wrong answer, though five are not fully traced. **One batch never ended, because the product hung in a meeting** (bug [13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md)). One seed shows a new cost of the product. The rest are mistakes of the simulator, or open bugs that were known. A model traced them, and nobody has checked those traces. Each run also counts many seeds in which a limit or a known open bug breaks a promise, and those are not failures.
 
 The seeds ran in batches, with both judges. The batches took turns: no option, `--partial`, `--bulletins` and `--at-home`. `--behind`, `--resuming` and `--wide-damage` were not run. The release was frozen, so neither the product nor a judge was changed, and these seeds still fail. A seed ends at its first complaint, so what would have followed is not judged.
 
 | run | commit | seeds | failed |
 | --- | --- | --- | --- |
-| 1 | `c467e5f7` | 27,500 from 132000000 | 11 |
+| 1 | `c467e5f7` | 27,500, between 132000000 and 132027499 | 11 |
+| 2 | `551d4e9c` | 37,500, between 133000000 and 133039999 | 19 |
 
-The table counts only the batches that had ended when this was written.
+Run 1 was stopped when the product changed. Run 2 counts only the batches that had ended when this was written. It leaves out the 2,500 seeds from 133015000 with `--bulletins`: a batch prints only at its end, so the hang hides any other failure among them.
 
 To replay one, build its run's commit and run `meetsync-sim --seed N` with its option.
 
@@ -26,3 +27,22 @@ To replay one, build its run's commit and run `meetsync-sim --seed N` with its o
 | 1 | 132020606 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
 | 1 | 132024265 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | traced by prints, and passes with one more round |
 | 1 | 132026282 | `--bulletins` | `RevocationDeclined`: still trusts a key | The device refused that key. The judge misses a flood from a meeting ([13409](../bugs/bug-13409-a-judge-misses-a-flood-from-a-meeting.md)) | traced by prints |
+| 2 | 133000650 | none | `Durable`: does not hold a roster | The judge demands it too early, and maintenance brings it back ([13410](../bugs/bug-13410-a-judge-demands-a-roster-back-too-early.md)) | traced by prints |
+| 2 | 133004021 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | the same refusal, and passes with one more round |
+| 2 | 133004400 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | the same refusal, and passes with one more round |
+| 2 | 133007650 | `--at-home` | `Agreement`: signed on heads | The judge misses an agreement of the liar's own device ([13401](../bugs/bug-13401-a-judge-misses-a-liars-own-agreement.md)) | traced by prints |
+| 2 | 133008007 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133013797 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | the same refusal, and passes with one more round |
+| 2 | 133018645 | `--at-home` | `Room`: lacks no declined fact | A wait after a lost list, probably unknown to the judge ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **partly traced; whose mistake it is is a guess** |
+| 2 | 133019955 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133021583 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133022477 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133025892 | `--bulletins` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133027893 | `--at-home` | `NoDifferenceLeft`: lacks a revocation | A quiet revocation is not passed on, probably under limit D ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **partly traced** |
+| 2 | 133029957 | `--at-home` | `Agreement`: signed on heads | The judge misses an agreement whose second fingerprint never reached the link ([13401](../bugs/bug-13401-a-judge-misses-a-liars-own-agreement.md)) | traced by prints |
+| 2 | 133032043 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133036625 | `--bulletins` | `Progress`: `not_agreed` | Perhaps a refusal in a meeting beside it ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
+| 2 | 133036649 | `--bulletins` | `CutOffTaken`: took a revocation | Not known ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced** |
+| 2 | 133037000 | `--bulletins` | `Room`: waits, and its disk has cost it nothing | The judge misses a gap with a tiny `named_rosters` ([13405](../bugs/bug-13405-a-judge-misses-a-gap-from-too-few-names.md)) | traced by prints |
+| 2 | 133037490 | `--bulletins` | `Room`: waits, and its disk has cost it nothing | The judge misses a gap with a tiny `named_rosters` ([13405](../bugs/bug-13405-a-judge-misses-a-gap-from-too-few-names.md)) | traced by prints |
+| 2 | 133038264 | `--at-home` | `Room`: lacks no declined fact | Perhaps a lost or overflowing list ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
