@@ -2,7 +2,7 @@
 
 Status: open (stop). **A meeting that never returns.** In one of about 70,000 seeds of the simulator, one call into a meeting looped for ever and took a whole core. By the code, that needs a full queue of spans, none of which may start. The simulator often shrinks that queue from 1,024 to at most 4, and it is not known whether the usual size can hang. If a daemon or an app hangs so, restart it.
 
-**Found by** [the last run before release 0.4.0](../checks/seeds-before-0.4.0.md), on `551d4e9c`. The batch of 2,500 seeds from 133015000 with `--bulletins` never ended. One thread had used over nine minutes when it was examined. The seed itself is not known.
+**Found by** [the last run before release 0.4.0](../checks/seeds-before-0.4.0.md), on `551d4e9c`. The batch of 2,500 seeds from 133015000 with `--bulletins` never ended. One thread had used over nine minutes when it was examined. Seed 133015600 hangs alone, and on `c467e5f7` too. One device of its last meeting has `queued_spans` and `streamed_from` at 1, and the other has the usual queue.
 
 **What a profile shows.** All 98 samples lie in one `Session::transmit`, within `Leader::ask_on`. They are in `Sweeps::next`, `Leader::push`, the queue's `evict`, `note_dropped` and `start_tasks`.
 
