@@ -1,6 +1,6 @@
 """A fact that a full disk declined, or a roster that damage took, may be awaited across restarts, but only while it is missing, and for one period with room.
 
-After that period, only a roster above the version in force is still awaited.
+After that period, only a roster above the version in force, or of that version, is still awaited.
 """
 from typing import Any
 
@@ -32,11 +32,14 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
 
 
 def lacks_later_roster(history: History, call: Call, held: Trust, signed_by: float) -> bool:
-    """Whether the awaited signer had by then signed a roster for the team of `call` that is not `held`, above the version in force."""
+    """Whether the awaited signer had by then signed a roster for the team of `call` that is not `held`, and could replace or rival the one in force."""
     rosters = history.catalog.rosters.get(call.args.get("team"), [])
     in_force = surely_in_force(rosters, held, call.run.most_trust(call.end))
-    lacked = (id for id in rosters if history.views[id]["author"] == call.staleness["signer"] and not held.holds(id))
-    return any(history.catalog.body(id)["version"] > in_force and history.views[id]["date"] <= signed_by + history.skew for id in lacked)
+    signed = [id for id in rosters if history.views[id]["author"] == call.staleness["signer"]]
+    body = history.catalog.body
+    lists_held = [body(id) for id in signed if held.holds(id)]
+    lacked = (id for id in signed if not held.holds(id) and history.views[id]["date"] <= signed_by + history.skew)
+    return any(body(id)["version"] > in_force or (body(id)["version"] == in_force and body(id) not in lists_held) for id in lacked)
 
 
 def lacks_fact(history: History, held: Trust, signer: str, signed_by: float) -> bool:

@@ -106,8 +106,8 @@ class Daemon(Api):
             self.read_from_a_copy(unread)
 
     def read_from_a_copy(self, ids: list[str]) -> None:
-        """It died between listing these and showing them, and the next fault may destroy its store."""
-        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch, contextlib.suppress(NoAnswer):
+        """It died between listing these and showing them, and the next fault may destroy its store. Its own disk may be full."""
+        with tempfile.TemporaryDirectory() as scratch, contextlib.suppress(NoAnswer):
             copy = shutil.copytree(self.folder, Path(scratch, "d"), ignore=shutil.ignore_patterns("api.sock", "lock", "ballast*"))
             reader = Daemon(self.machine, copy)
             for id in ids:

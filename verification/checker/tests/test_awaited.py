@@ -38,6 +38,14 @@ class SignedAfterwards(Declined):
     KIT = [*Declined.KIT, {**roster("r3", "A", "t", 3), "date": 1005}]
 
 
+class WithRival(Declined):
+    KIT = [*Declined.KIT, roster("rival", "A", "t", 2, "D")]
+
+
+class WithTwin(Declined):
+    KIT = [*Declined.KIT, roster("twin", "A", "t", 2)]
+
+
 class Awaited(unittest.TestCase):
     def test_the_wait_outlasts_restarts(self):
         for runs in [9], [0, 9], [0, 3, 3], [2, 2, 2, 2]:
@@ -47,8 +55,12 @@ class Awaited(unittest.TestCase):
         for runs in [11], [0, 11], [0, 11, 0], [0, 4, 4, 4]:
             self.assertIn(LOCAL, violations(Declined, {"seconds with room in each run": runs}), runs)
 
-    def test_only_a_roster_above_the_version_in_force_is_awaited_longer(self):
+    def test_a_roster_above_the_version_in_force_is_awaited_longer(self):
         self.assertNotIn(LOCAL, violations(Declined, {"seconds with room in each run": [0, 11], "it holds": ["r1"]}))
+
+    def test_so_is_a_rival_of_the_one_in_force_but_not_its_list_signed_again(self):
+        self.assertNotIn(LOCAL, violations(WithRival, {"seconds with room in each run": [0, 11]}))
+        self.assertIn(LOCAL, violations(WithTwin, {"seconds with room in each run": [0, 11]}))
 
     def test_not_one_that_was_signed_when_there_was_room_again(self):
         self.assertIn(LOCAL, violations(SignedAfterwards, {"seconds with room in each run": [0, 11]}))

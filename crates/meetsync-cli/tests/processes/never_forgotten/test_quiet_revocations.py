@@ -83,7 +83,7 @@ class Neighbour(Quiet):
     def test_control_no_thief_has_used_the_room(self):
         self.ask_a_neighbour(has_thief=False)
 
-    @known_issue(481, "a yes for a revoked key")
+    @known_issue(13, "a yes for a revoked key")
     def test_a_neighbour_that_has_met_the_depot(self):
         self.ask_a_neighbour(has_thief=True)
 
