@@ -1,15 +1,15 @@
 # The simulator's fresh seeds before release 0.4.0
 
-No failing seed below showed a loss or a wrong answer, though five are not fully traced. **One batch never ended, because the product hung in a meeting** (bug [13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md)). One seed shows a new cost of the product. The rest are mistakes of the simulator, or open bugs that were known. A model traced them, and nobody has checked those traces. Each run also counts many seeds in which a limit or a known open bug breaks a promise, and those are not failures.
+No traced seed below showed a loss or a wrong answer. Eight are not fully traced, and in one of those a wrong answer is not ruled out. **One batch never ended, because the product hung in a meeting** (bug [13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md)). One seed shows a new cost of the product. The rest are mistakes of the simulator, or open bugs that were known. A model traced them, and nobody has checked those traces. Each run also counts many seeds in which a limit or a known open bug breaks a promise, and those are not failures.
 
 The seeds ran in batches, with both judges. The batches took turns: no option, `--partial`, `--bulletins` and `--at-home`. `--behind`, `--resuming` and `--wide-damage` were not run. The release was frozen, so neither the product nor a judge was changed, and these seeds still fail. A seed ends at its first complaint, so what would have followed is not judged.
 
 | run | commit | seeds | failed |
 | --- | --- | --- | --- |
 | 1 | `c467e5f7` | 27,500, between 132000000 and 132027499 | 11 |
-| 2 | `551d4e9c` | 42,500, between 133000000 and 133044999 | 20 |
+| 2 | `551d4e9c` | 47,500, between 133000000 and 133049999 | 27 |
 
-Run 1 was stopped when the product changed. Run 2 counts only the batches that had ended when this was written. It leaves out the 2,500 seeds from 133015000 with `--bulletins`: a batch prints only at its end, so the hang hides any other failure among them.
+Run 1 was stopped when the product changed. Run 2 leaves out the 2,500 seeds from 133015000 with `--bulletins`: a batch prints only at its end, so the hang hides any other failure among them.
 
 To replay one, build its run's commit and run `meetsync-sim --seed N` with its option.
 
@@ -33,7 +33,7 @@ To replay one, build its run's commit and run `meetsync-sim --seed N` with its o
 | 2 | 133007650 | `--at-home` | `Agreement`: signed on heads | The judge misses an agreement of the liar's own device ([13401](../bugs/bug-13401-a-judge-misses-a-liars-own-agreement.md)) | traced by prints |
 | 2 | 133008007 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
 | 2 | 133013797 | `--partial` | `DevicesConverge`: `not_agreed` at rest | The fleet stops a round early ([13403](../bugs/bug-13403-the-partial-fleet-stops-a-round-early.md)) | the same refusal, and passes with one more round |
-| 2, in the batch that never ended | 133015600 | `--bulletins` | none: it never ends | **The product:** the leader of a meeting spins ([13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md)) | traced by a profile and from the code |
+| 2, in the batch that never ended | 133015600 | `--bulletins` | none: it never ends | **The product:** the leader of a meeting spins ([13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md)) | traced by a profile and a print |
 | 2 | 133018645 | `--at-home` | `Room`: lacks no declined fact | A wait after a lost list, probably unknown to the judge ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **partly traced; whose mistake it is is a guess** |
 | 2 | 133019955 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
 | 2 | 133021583 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
@@ -48,3 +48,10 @@ To replay one, build its run's commit and run `meetsync-sim --seed N` with its o
 | 2 | 133037490 | `--bulletins` | `Room`: waits, and its disk has cost it nothing | The judge misses a gap with a tiny `named_rosters` ([13405](../bugs/bug-13405-a-judge-misses-a-gap-from-too-few-names.md)) | traced by prints |
 | 2 | 133038264 | `--at-home` | `Room`: lacks no declined fact | Perhaps a lost or overflowing list ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
 | 2 | 133040547 | none | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | read from the trace |
+| 2 | 133045192 | `--bulletins` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | a guess: the signer's revocation is near the trace's end |
+| 2 | 133045953 | `--bulletins` | `CutOffSent` | Perhaps bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
+| 2 | 133046384 | `--bulletins` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | a guess: the signer's revocation is near the trace's end |
+| 2 | 133046936 | `--bulletins` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | a guess: the signer's revocation is near the trace's end |
+| 2 | 133047624 | `--at-home` | `Room`: answers though its disk has declined facts | Not known, and a wrong answer is not ruled out ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced** |
+| 2 | 133047751 | `--at-home` | `CutOffSent` | Perhaps bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
+| 2 | 133047876 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | a guess: the signer's revocation is near the trace's end |
