@@ -34,3 +34,14 @@ No limit, timing or workload of a test has changed, but for the simulator's furt
 | library | The tests of bugs 12906 and 12672 lose their marks | Accepted | Their bodies are unchanged, and the rest of bug 12672 has a new marked test |
 | processes | The previous release is 0.3.0, and `test_true_reasons.py` gains an assertion | Accepted | Every old assertion still runs against 0.2.0, and bug 10403 keeps its mark there |
 | promises | The README names the exceptions to three guarantees, and limits E and H count as known issues | Accepted | The twelve promises are unchanged. Naming an exception fixes nothing, and each stays a bug |
+
+## Later changes
+
+Two further readers took what came after that.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `6d5c5418` | Two Python judges | They only narrow excuses. |
+| `551d4e9c` | Both judges allow the refusal of a team whose roster's signer was reported | Right. They also excuse it where an unreported admin has signed the same list, which only a Rust test checks. |
+| `a350ea20` | The judge allows a wait beside a rival | [A little wider than the product's rule](../bugs/bug-13317-the-judge-rejects-a-wait-beside-a-rival.md). |
+| `a350ea20` | A test's mark names bug 13, since bug 481 is fixed | Its body is unchanged. |
