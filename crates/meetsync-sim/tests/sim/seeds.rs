@@ -173,6 +173,12 @@ fn a_probe_is_answered_although_its_revocation_is_about_to_be_sent() {
     assert_eq!(run(61_163_054, false).verdict, Ok(()));
 }
 
+/// Its queue has one place. Without the fix of bug 13412 this never returns.
+#[test]
+fn a_leader_does_not_spin_while_history_fills_its_queue() {
+    assert_eq!(run_with(133_015_600, Damage::WithBulletins, false).verdict, Ok(()));
+}
+
 #[test]
 fn a_recording_may_bring_all_five_revocations_of_its_announcement() {
     assert_eq!(run(72_000_035, false).verdict, Ok(()));
