@@ -1159,6 +1159,9 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [13312](bug-13312-a-watcher-missed-a-second-damage.md) | A watcher did not report the end of some damage, nor the next damage | fixed. |
 | [13313](bug-13313-event-streams-hold-every-place.md) | Event streams can take every connection of the local API | open (stall) |
 | [13314](bug-13314-stalled-followers-hold-up-a-revoke.md) | Followers that stopped reading held up `revoke` and `status` | fixed. It was bred by the fix of [bug 13301](bug-13301-large-pages-of-arrivals-take-no-turn.md), and was in no release. |
+| [13315](bug-13315-a-third-version-loses-its-place.md) | A declined removal lost its place to two higher versions | fixed. It was bred by the fix of [bug 13307](bug-13307-a-phone-awaits-a-twin.md), and was in no release in this form. |
+| [13316](bug-13316-a-phone-refuses-a-denial-after-new-devices.md) | A phone refuses a denial after it has heard of an admin's new devices | open (stall) |
+| [13317](bug-13317-the-judge-rejects-a-wait-beside-a-rival.md) | The history checker rejected a wait beside a rival, and crashed on a full disk | fixed in the checker. The first half was bred by the fix of [bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md). |
 | [13350](bug-13350-an-old-daemon-lacks-the-guards.md) | Under an old daemon, a new command let a removed member in | fixed. |
 | [13351](bug-13351-going-back-forgets-removals.md) | The field guide did not say that going back can forget a removal | fixed. |
 | [13352](bug-13352-welcomes-were-not-synced.md) | `enroll-all --welcomes` did not sync its files | fixed. |
@@ -1167,5 +1170,18 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [13355](bug-13355-a-csv-list-escapes-quotes.md) | A CSV list has a backslash before a quote in a label | open (cost) |
 | [13356](bug-13356-dead-links-in-the-packaged-manual.md) | The packaged manual linked to files that the package lacks | fixed. |
 | [13400](bug-13400-giving-up-a-roster-forgets-revoked-names.md) | Giving up a lost roster also forgets the names of revoked keys | open (wrong yes) |
+| [13401](bug-13401-a-judge-misses-a-liars-own-agreement.md) | A judge misses an agreement of the liar's own device | traced: a mistake of the simulator, not mended |
+| [13402](bug-13402-the-judges-miss-a-wait-from-a-second-meeting.md) | The judges miss a wait that a second meeting has renewed | traced: a mistake of the simulator, not mended |
+| [13403](bug-13403-the-partial-fleet-stops-a-round-early.md) | The fleet with partial devices stops meeting one round too early | traced: a mistake of the simulator, not mended |
+| [13404](bug-13404-a-judge-forgets-a-dropped-enrollment.md) | A judge forgets that a compaction has dropped an enrollment | traced: a mistake of the simulator, not mended |
+| [13405](bug-13405-a-judge-misses-a-gap-from-too-few-names.md) | A judge misses a gap that comes from too few names of rosters | traced: a mistake of the simulator, not mended |
+| [13406](bug-13406-the-simulated-operator-misses-a-lasting-wait.md) | The simulated operator misses a wait behind another reason | traced: a mistake of the simulator, not mended |
+| [13407](bug-13407-a-judge-misses-an-overflow-in-the-review.md) | A judge misses an overflow of the awaited list during its review | traced: a mistake of the simulator, not mended |
+| [13408](bug-13408-a-first-meeting-reads-much-after-a-flood.md) | The first meeting after a restart reads much, after a flood of revocations | open (cost) |
+| [13409](bug-13409-a-judge-misses-a-flood-from-a-meeting.md) | A judge counts only imported floods against the write-ahead log | traced: a mistake of the simulator, not mended |
+| [13410](bug-13410-a-judge-demands-a-roster-back-too-early.md) | A judge demands an undecodable roster back too early | traced: a mistake of the simulator, not mended |
+| [13411](bug-13411-seeds-that-are-not-fully-traced.md) | Failing seeds that are not fully traced | open (stall) |
+| [13412](bug-13412-a-leader-spins-on-a-full-queue.md) | The leader of a meeting can spin for ever on a full queue | fixed. |
+| [13420](bug-13420-the-roster-of-a-reported-admin.md) | The roster of an admin who was reported as revoked still gives a yes | fixed. |
 
 <!-- to here -->

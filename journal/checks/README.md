@@ -125,3 +125,4 @@ Each entry records a check of the system, of a fix or of a test, mostly by someo
 | [changed-tests-of-the-older-bugs](changed-tests-of-the-older-bugs.md) | Second readings of the tests and judges that those fixes changed |
 | [changed-tests-before-0.4.0](changed-tests-before-0.4.0.md) | The tests, judges and promises that changed last before release 0.4.0: two excuses narrowed, and one hidden bug |
 | [seeds-before-0.4.0](seeds-before-0.4.0.md) | Every fresh seed of the simulator that failed in the last runs before release 0.4.0, with its cause |
+| [release-0.4.0-counted](release-0.4.0-counted.md) | How many bugs the last fixes before release 0.4.0 ended, bred and left |

@@ -55,3 +55,7 @@ To replay one, build its run's commit and run `meetsync-sim --seed N` with its o
 | 2 | 133047624 | `--at-home` | `Room`: answers though its disk has declined facts | Not known, and a wrong answer is not ruled out ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced** |
 | 2 | 133047751 | `--at-home` | `CutOffSent` | Perhaps bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) ([13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md)) | **not traced; a guess** |
 | 2 | 133047876 | `--at-home` | `CutOffSent` | **The product:** the open bug [10402](../bugs/bug-10402-one-message-below-a-revoked-key.md) | a guess: the signer's revocation is near the trace's end |
+
+## After the fix of the hang
+
+[Bug 13412](../bugs/bug-13412-a-leader-spins-on-a-full-queue.md) was fixed after all, and 5,000 seeds ran on that final code. The batch that had hung failed only in seed 133016324. Of 2,500 from 134000000 with `--at-home`, seeds 134000858 and 134000273 failed. The first two are bug 10402 by their complaint alone, and the last is in [bug 13411](../bugs/bug-13411-seeds-that-are-not-fully-traced.md).
