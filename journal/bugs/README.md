@@ -1162,6 +1162,7 @@ The third line of each file is its status. `scripts/list-known-issues` writes th
 | [13315](bug-13315-a-third-version-loses-its-place.md) | A declined removal lost its place to two higher versions | fixed. It was bred by the fix of [bug 13307](bug-13307-a-phone-awaits-a-twin.md), and was in no release in this form. |
 | [13316](bug-13316-a-phone-refuses-a-denial-after-new-devices.md) | A phone refuses a denial after it has heard of an admin's new devices | open (stall) |
 | [13317](bug-13317-the-judge-rejects-a-wait-beside-a-rival.md) | The history checker rejected a wait beside a rival, and crashed on a full disk | fixed in the checker. The first half was bred by the fix of [bug 13306](bug-13306-a-rival-of-a-lost-roster-answers.md). |
+| [13318](bug-13318-caught-up-by-a-meeting-that-a-disk-fault-ended.md) | A device caught up by a meeting that a disk's fault then ended | open (cost) |
 | [13350](bug-13350-an-old-daemon-lacks-the-guards.md) | Under an old daemon, a new command let a removed member in | fixed. |
 | [13351](bug-13351-going-back-forgets-removals.md) | The field guide did not say that going back can forget a removal | fixed. |
 | [13352](bug-13352-welcomes-were-not-synced.md) | `enroll-all --welcomes` did not sync its files | fixed. |
